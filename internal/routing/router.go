@@ -59,6 +59,8 @@ type snapshot struct {
 	network zoneTotals
 	// meanJoinLimit is the mean over the other healthy edges of this zone.
 	meanJoinLimit int
+	// coveredCount is the result of computeCoveredCount.
+	coveredCount int
 	// digestAt is the time of the last digest, and foreignReportAt that of the last summary of another zone with healthy edges.
 	digestAt, foreignReportAt time.Time
 	// onTimeAt is the time of the last update at which this edge was healthy and not slow.
@@ -141,6 +143,7 @@ func (t *Table) buildSnapshot(network *Network, self *Edge, now time.Time) *snap
 		s.network = zoneTotals{joinRoom: s.network.joinRoom + view.joinRoom, healthyCount: s.network.healthyCount + view.healthyCount, slowCount: s.network.slowCount + view.slowCount}
 	}
 	s.disabledEdges = t.listDisabledEdges(self, now)
+	s.coveredCount = s.computeCoveredCount()
 	s.meanJoinLimit, s.digestAt = limitSum/max(own.healthyCount, 1), t.digestAt
 	return s
 }
@@ -187,6 +190,8 @@ func (r *Router) GetOwnLoad() Load {
 		view := &s.views[s.self.zone.index]
 		load.JoinRoom = max(s.meanJoinLimit-load.Viewers, minAssumedRoom)
 		load.SessionRoom, load.BusyRange = min(load.SessionRoom, load.JoinRoom), view.busyRange/max(view.healthyCount, 1)
+	} else if coveredCount := r.current.Load().coveredCount; coveredCount > 0 {
+		load.JoinRoom = min(load.JoinRoom, max(coveredCount-load.Viewers, 0))
 	}
 	departureCount := int(r.departureCounts[0].Load() + r.departureCounts[1].Load())
 	load.Viewers, load.JoinRoom = load.Viewers+departureCount, load.JoinRoom-departureCount

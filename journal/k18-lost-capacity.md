@@ -27,3 +27,7 @@ Three slow machines are three failures, and waiting for them prevented [needless
 
 The edge has promised a burst before it can know of the loss. At 70% full and a quarter of the speed, that burst takes 2.8 s, and a player's buffer has 2 to 3 s to spare.
 `TestSuddenLossOfMostCapacityStallsNobody` in `internal/session` shows it.
+
+No redirect can reach a viewer whose playlist has been answered, and the loss can begin just after the last answer. On a link, those segments are then in the sockets already, where TCP ignores the buffers.
+Avoiding every stall needs a reset of responses, which breaks P4 and ends the players without a backup, or a join limit of 50% where the target is 65%. Keeping the segments out of the sockets until earlier ones
+are acknowledged would allow the shortest buffer to go first, but would slow every healthy burst. It was not built. [W3](row-w03-edge-loses-most-capacity.md) has the latest runs.

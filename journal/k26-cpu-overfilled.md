@@ -13,3 +13,15 @@ With the first fix, two floods of 15,000 on one core admitted 6,013 and 5,284 wi
 had neither, at 73, 77 and 102% of the capacity measured afterwards. That capacity varied from 313 to 658 viewers on the shared machine, so these runs are weak evidence.
 
 **Cost.** In those floods the admitted viewers' startup p99 was 3.9 to 4.0 s, and more waited for their retry than the CPU required. After a slow period, an edge takes up to three minutes to use all of its room.
+
+## Repeated load cases
+
+The cases that had shown the bug ran again on 4 cores of a shared machine. **None had a step-down, a timeout, or a stall outside the encoder's outage.**
+
+| Case | Admitted | Result |
+|---|---|---|
+| 15,000 joins at once on one core, plain HTTP, three runs of 45 s | 4,413; 2,045; 4,712 | Worst delay 1.2, 2.1 and 1.4 s |
+| TLS on a third of a core at 150 joins a second: plain, polling, retries without a pause | 354; 374; 366 | 69, 87 and 87% of the capacity measured afterwards |
+| The same with an encoder outage of 30 s | 414 | 105% of it |
+
+The capacity varied from 389 to 521 viewers between the measurements. The flood that admitted 2,045 was not traced.

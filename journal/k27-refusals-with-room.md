@@ -9,4 +9,7 @@
   Its original 90% of all viewers was wrong for the slowest lines: 47 of 300 had no segment after 25 s, all admitted and on lines of at most 1.01 Mbit/s.
 - Behind a proxy, a cold edge with room at first refuses 500 to 1,100 of a surge of 1,000 to 1,300. The three proxy cases of `TestColdEdgeWithRoomRefusesNobody` in `internal/session` show it.
 
-No fix was tried. Admitting without knowing is what stalled watching viewers.
+**No fix is possible for the surges.** Until viewers have loaded it, a narrow path gives the edge the same measurements as a wide one. Whatever admits the whole surge on the wide path therefore stalls viewers on the narrow one,
+and a stall ranks above a refusal. A longer wait would exceed the players' timeouts, and a configured limit removes the refusals.
+
+The last 0.1% of a network would need more redirects than some clients follow, or held slots, which [were removed](routing-by-zone.md). No further attempt was made.

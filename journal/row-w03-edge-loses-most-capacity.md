@@ -1,0 +1,13 @@
+# W3: do viewers stall when one edge loses 75% of its CPU or link?
+
+With its CPU, sometimes. `TestViewersLeaveASlowEdgeDuringASurge` ran on 4 cores of a shared machine, although it needs 6 idle ones. It stays open as [K18](k18-lost-capacity.md).
+
+| Loss | Stall seconds in single runs |
+|---|---|
+| Half of the link, or half of the CPU beside busy edges | 0; 0 |
+| 75% of the link, steadily and in bursts | 0; 0 |
+| 75% of the CPU | 205; 0; 0. Release ea79850, in turn with the last two: 0.9; 135 |
+| The same beside busy edges | 41 |
+
+The runs with 205 and 135 s also broke P3 and P5, respectively, and the one with 41 s exceeded twice the healthy delay. The test fails for those, because its marker excuses only stalls.
+They were not traced. The other nine edges share one core, so a busy machine can overload them too.

@@ -8,6 +8,7 @@
 
 **Fix.** An edge also redirects when the stream's newest record is from a later run whose ladder omits the rendition, and every possible replacement has a new name. A new playlist wakes the reloads that
 wait on the others. In the tester's scenario the longest delay was then 0.6 s, with segments of 1 s and 2 s, and no segment was missing.
+The new record must be at least one segment duration later than the old one, so that an encoder beside another takes no viewers. A faster restart waits for a later reload. Below nodes of release ea79850 the video was once 2.1 s late.
 
 **Rejected.** Gaps without a timeout for an undeclared track. A connection that is a second late after a publisher restart is undeclared too, and the gaps trail the live edge by one segment.
 

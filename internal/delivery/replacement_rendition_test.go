@@ -180,3 +180,18 @@ func TestViewersOfAConnectionThatIsLateAfterARestartStay(t *testing.T) {
 	f.start(path, ffmpegRequest).finishAfter(0, 200)
 	f.start(path, transport.Request{FetchDestination: "empty"}).finishAfter(0, 200)
 }
+
+func TestColdEdgeWaitsForTheReplacementThatItIsLoading(t *testing.T) {
+	for name, ladder := range map[string][]string{"withdrawn": {"low"}, "stopped": {"high", "low"}} {
+		t.Run(name, func(t *testing.T) {
+			f := newColdFixture(t, "edge-1")
+			f.source.mayArrive = true
+			f.startRun(0, 100, "high", "low").appendRecords(segment.KindMedia, 1, "high")
+			run := f.startRun(1, 101, ladder...)
+			run.appendRecords(segment.KindGap, 5, "high")
+			reload := f.start(newFixture(t).join("")+"high/index.m3u8", ffmpegRequest).requireHeld()
+			run.appendRecords(segment.KindMedia, 6, "low")
+			requireHeader(t, reload.finish(302), "Location", "../low/index.m3u8")
+		})
+	}
+}

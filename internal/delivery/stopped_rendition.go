@@ -28,10 +28,14 @@ func (h *Handler) divertFromGaps(request *transport.Request, t *target, renditio
 	}
 	changed := h.options.Store.Changed()
 	offer := h.inspectRenditions(h.options.Store.Stream(t.stream), toleratedLevel, now)
+	declaration, recipient := last.GetDeclaration(), identifyRecipient(request)
+	// The player may have been redirected before this node started, and the gaps would end before its last playlist.
+	if deadline := request.ReceivedAt.Add(missTimeout); (isWithdrawn || isSingleVariantPlayer(recipient)) && h.isLoadingLadder(offer) && now.Before(deadline) {
+		return transport.Result{Wait: changed, Deadline: deadline}, true
+	}
 	if !isWithdrawn && offer.listsRendition(t.rendition) {
 		return transport.Result{}, false // No alternative has fewer gaps.
 	}
-	declaration, recipient := last.GetDeclaration(), identifyRecipient(request)
 	variants := offer.listReplacementVariants(last)
 	canSwitch := !isSingleVariantPlayer(recipient) && slices.ContainsFunc(variants, declaration.HasRendition)
 	candidates := variants
@@ -45,7 +49,7 @@ func (h *Handler) divertFromGaps(request *transport.Request, t *target, renditio
 	case len(candidates) == 0 && (!isWithdrawn || window.Ended || offer.mayResume(last)):
 		return transport.Result{}, false
 	case len(candidates) == 0 && h.isLoadingLadder(offer):
-		return h.waitOrRefuse(request, changed, missTimeout, reasonUpstreamTimeout, now), true
+		return h.refuse(request, reasonUpstreamTimeout, now), true
 	case !isWithdrawn && hasMedia(window) && !(canSwitch && recipient == scriptPlayer):
 		return transport.Result{}, false // Gaps are the standard's way to make a player switch, and it may still need the media.
 	}

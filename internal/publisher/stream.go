@@ -260,6 +260,7 @@ func (s *stream) advanceTimeline() (drafts []sequencer.Draft, problems []string)
 	if s.timeline.NeedsEpoch(now) || s.uploads.NeedsHeads(now) {
 		if grant, isGranted := s.publisher.replicator.Claim(s.name); isGranted {
 			s.uploads.ObserveGrant(grant, now)
+			s.packager.ObserveGrant(grant, now)
 			drafts = s.timeline.Seal(grant, now)
 			for _, draft := range drafts {
 				if draft.Record.Kind == segment.KindMedia && !draft.IsPart() {

@@ -12,7 +12,8 @@ var defaultAACConfig = []byte{0x11, 0x90}
 // audioLayout tells where the viewers of an address's variants get their default audio. It lasts until the broadcast
 // ends, because Media Source Extensions fail if a rendition gains or loses a track.
 type audioLayout struct {
-	label         string
+	// variantName is that of the address's first variant.
+	variantName   string
 	isMultiplexed bool
 	// audioIndex is the index of the default track among the connection's audio tracks. format is nil without audio.
 	audioIndex int
@@ -21,14 +22,20 @@ type audioLayout struct {
 
 func (s *Source) listAudioTracks() []*track { return s.tracks[countVideoTracks(s.tracks):] }
 
-func (s *Source) ownsAudioLayout(layout audioLayout) bool { return layout.label == s.label }
+func (l audioLayout) hasSameVariant(other audioLayout) bool {
+	return l.variantName == other.variantName
+}
+
+func (s *Source) ownsAudioLayout(layout audioLayout) bool {
+	return layout.variantName == s.getVariantName()
+}
 
 // recordAudioLayout stores the layout of s, if it is active, for the next activation at its address.
 func (s *Source) recordAudioLayout() {
 	if !s.isActive || !s.hasVideo {
 		return
 	}
-	layout, audio := audioLayout{label: s.label, isMultiplexed: s.multiplexed != nil}, s.listAudioTracks()
+	layout, audio := audioLayout{variantName: s.getVariantName(), isMultiplexed: s.multiplexed != nil}, s.listAudioTracks()
 	isDefault := func(candidate *track) bool {
 		return candidate.isJoined && cmp.Or(s.multiplexed, candidate) == candidate
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/segrelay/segrelay/internal/ingest/packager"
 	"github.com/segrelay/segrelay/internal/ingest/packager/packagertest"
 	"github.com/segrelay/segrelay/internal/publisher/sequencer"
+	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/testutil"
 )
 
@@ -98,18 +99,47 @@ func TestNextBroadcastHasItsOwnAudioLayout(t *testing.T) {
 	expectTrackCount(t, recorder.Media["video"], 1)
 }
 
-// Each recorder is the packager of another publisher process.
+// publishWithGrant runs a publisher process whose encoder has audioCount tracks, and which gets grant after 4 s. It
+// returns its records, and adds its heads to grant.
+func publishWithGrant(t *testing.T, grant *sequencer.Grant, startsAt time.Duration, audioCount int) (drafts []sequencer.Draft) {
+	timeline, e := sequencer.New("final", sequencer.Snapshot{}, startTime), newEncoder(startsAt, 10*time.Second)
+	p := packager.New(timeline.NewInput())
+	p.PartDuration, p.MaxSegmentSize, e.audioCount = 200*time.Millisecond, 64<<20, audioCount
+	grant.Epoch = segment.Epoch{Counter: grant.Epoch.Counter + 1, Publisher: fmt.Sprint("publisher", grant.Epoch.Counter)}
+	for _, next := range mergeArrivals(e.generateFrames(p.AddSource("", "test"))) {
+		now := startTime.Add(next.at)
+		testutil.Must(t, next.source.WriteFrame(next.Frame, now))
+		if timeline.Tick(now); next.at >= startsAt+4*time.Second && timeline.NeedsEpoch(now) {
+			p.ObserveGrant(*grant, now)
+			drafts = append(drafts, timeline.Seal(*grant, now)...)
+		}
+	}
+	for _, draft := range drafts {
+		grant.Heads[draft.Record.Rendition] = draft.Record
+	}
+	return drafts
+}
+
 func TestNextPublisherKeepsTheTracksOfEachVariant(t *testing.T) {
-	var trackCounts []int
-	for _, audioCount := range []int{1, 0} {
-		recorder, e := packagertest.NewRecorder(), newEncoder(0, 2*time.Second)
-		e.audioCount = audioCount
-		writeFrames(e.generateFrames(recorder.AddSource("", "test")))
-		trackCounts = append(trackCounts, bytes.Count(recorder.Media["video"][0].Init.Data, []byte("trak")))
+	for _, audioCounts := range [][2]int{{1, 0}, {0, 1}, {1, 2}, {2, 1}, {2, 0}, {0, 0}, {1, 1}, {2, 2}} {
+		grant := sequencer.Grant{Heads: map[string]segment.Record{}}
+		publishWithGrant(t, &grant, 0, audioCounts[0])
+		durations := map[string]time.Duration{}
+		for _, draft := range publishWithGrant(t, &grant, time.Minute, audioCounts[1]) {
+			if draft.Record.Kind != segment.KindMedia {
+				continue
+			}
+			durations[draft.Record.Rendition] += draft.Record.Duration
+			if actual, expected := bytes.Count(draft.Record.Init.Data, []byte("trak")), 1+audioCounts[0]%2; draft.Record.Rendition == "video" && actual != expected {
+				t.Fatalf("audio counts %v: expected %d tracks in MSN %d, got %d", audioCounts, expected, draft.Record.MSN, actual)
+			}
+		}
+		expected := 3500 * time.Millisecond
+		if audioCounts[0] == audioCounts[1] {
+			expected = 5500 * time.Millisecond // Nothing after the grant is discarded.
+		}
+		if durations["video"] < expected || audioCounts[0] == 2 && durations["audio"] < expected {
+			t.Errorf("audio counts %v: expected %s of video and default audio, got %v", audioCounts, expected, durations)
+		}
 	}
-	var violation error
-	if trackCounts[0] != trackCounts[1] {
-		violation = fmt.Errorf("the variant changed from %d to %d tracks", trackCounts[0], trackCounts[1])
-	}
-	testutil.ExpectFailure(t, "N98", violation)
 }

@@ -7,6 +7,11 @@ import (
 	"strings"
 )
 
+const defaultVariantName = "video"
+
+// getVariantName returns the name of the first video rendition of s.
+func (s *Source) getVariantName() string { return cmp.Or(s.label, defaultVariantName) }
+
 // countVideoTracks requires the order of compareTracks.
 func countVideoTracks(tracks []*track) (videoCount int) {
 	for videoCount < len(tracks) && tracks[videoCount].isVideo() {
@@ -23,7 +28,7 @@ func (s *Source) chooseRenditionName(main *track) string {
 	case main.renditionName != "":
 		return main.renditionName
 	case main.isVideo():
-		base = cmp.Or(s.label, "video")
+		base = s.getVariantName()
 	case videoCount > 0:
 		base, index = strings.TrimPrefix(s.label+"-audio", "-"), index-videoCount
 	}

@@ -39,6 +39,7 @@ type Output interface {
 	Append(media sequencer.Media, now time.Time) error
 	SetEncoderEnded(hasEnded bool, now time.Time)
 	IsBroadcastOver(now time.Time) bool
+	DiscardQueuedMedia(reason string)
 	ReportProblem(format string, arguments ...any)
 }
 
@@ -54,6 +55,8 @@ type Packager struct {
 	run     *run
 	// audioLayouts belong to the addresses that have had video in this broadcast.
 	audioLayouts []audioLayout
+	// epoch is that of the last ObserveGrant.
+	epoch segment.Epoch
 }
 
 // New returns a packager without sources. The caller sets its exported fields.

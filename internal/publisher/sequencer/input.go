@@ -73,6 +73,18 @@ func (i *Input) IsBroadcastOver(now time.Time) bool {
 // IsRunEnded reports whether an operator's end discards the media of run.
 func (i *Input) IsRunEnded(run *Run) bool { return i.output.isRunEnded(cmp.Or(run.substitute, run)) }
 
+// DiscardQueuedMedia removes the media of i that has no position yet, and reports it with reason.
+func (i *Input) DiscardQueuedMedia(reason string) {
+	if !i.isSelected() {
+		return
+	}
+	for _, current := range i.output.listQueuedTracks() {
+		first, last := current.queue[0], current.queue[len(current.queue)-1]
+		i.ReportProblem("%s to %s of rendition %s were not published: %s", first.Label, last.Label, current.name, reason)
+		current.queue = nil
+	}
+}
+
 // ReportProblem is Sequencer.ReportProblem.
 func (i *Input) ReportProblem(format string, arguments ...any) {
 	i.output.ReportProblem(format, arguments...)

@@ -57,6 +57,12 @@ func (r *Recorder) SetEncoderEnded(hasEnded bool, _ time.Time) { r.HasEnded = ha
 // IsBroadcastOver implements packager.Output.
 func (r *Recorder) IsBroadcastOver(time.Time) bool { return r.IsEnded }
 
+// DiscardQueuedMedia implements packager.Output.
+func (r *Recorder) DiscardQueuedMedia(reason string) {
+	clear(r.Media)
+	r.ReportProblem("%s", reason)
+}
+
 // ReportProblem implements packager.Output.
 func (r *Recorder) ReportProblem(format string, arguments ...any) {
 	r.Problems = append(r.Problems, fmt.Sprintf(format, arguments...))

@@ -10,6 +10,7 @@
 
 **Failed attempt.** Moving the gap's media time lost the remainder above 0.49 s, so only its record changes.
 
-**Not covered.** A variant that resumes before it counts as stopped, without declaring the absence, gets its gaps from `sealPadding`, which is unchanged.
+The gaps that `sealPadding` adds at a discontinuity, or when the variant resumes, follow the same rule. Without it, a variant that stopped after 0.2 s of a segment shortly before an encoder restart lacked 0.8 s.
+A remainder stays only if too few MSNs precede the variant's next segment to hold it within the target duration.
 
-**Test.** `TestGapsCoverTheRestOfAnInterruptedSegment` in `internal/publisher/sequencer`.
+**Tests.** `TestGapsCoverTheRestOfAnInterruptedSegment` and `TestPaddingCoversTheRestOfAnInterruptedSegment` in `internal/publisher/sequencer`.

@@ -40,3 +40,24 @@ func TestGapsCoverTheRestOfAnInterruptedSegment(t *testing.T) {
 		}
 	}
 }
+
+func TestPaddingCoversTheRestOfAnInterruptedSegment(t *testing.T) {
+	f, durations := newFixture(t), map[string]time.Duration{}
+	f.Describe(&segment.Multivariant{Entries: []segment.MultivariantEntry{{Tag: playlist.TagStreamInf, Rendition: "a"}, {Tag: playlist.TagStreamInf, Rendition: "b"}}})
+	for number, secondDuration := range []time.Duration{time.Second, time.Second, time.Second, 200 * time.Millisecond, 0, 0, time.Second} {
+		if f.now = f.now.Add(time.Second); number == 6 {
+			f.run = f.StartRun(false, f.now) // The encoder restarts before rendition b counts as stopped.
+		}
+		media := Media{Run: f.run, Rendition: "a", Start: time.Duration(number) * time.Second, Duration: time.Second, IngestedAt: f.now}
+		testutil.Must(t, f.Append(media, f.now))
+		if media.Rendition, media.Duration = "b", secondDuration; secondDuration > 0 {
+			testutil.Must(t, f.Append(media, f.now))
+		}
+		for _, draft := range f.Seal(f.offer, f.now) {
+			durations[draft.Record.Rendition] += draft.Record.Duration
+		}
+	}
+	if durations["a"] != 7*time.Second || durations["b"] != 7*time.Second {
+		t.Errorf("expected 7 s in both renditions, got %v", durations)
+	}
+}

@@ -184,6 +184,7 @@ func (s *Sequencer) sealPadding(owner *track, history []sealedSegment, duration 
 		other := history[index]
 		record.Duration, record.ProgramDateTime = other.duration, other.programDateTime
 		record.DiscontinuitySequence = max(record.DiscontinuitySequence, other.discontinuitySequence)
+		coverRemainder(&record, owner.head)
 	}
 	s.appendDraft(owner, record, &Media{})
 }

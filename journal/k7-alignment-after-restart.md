@@ -10,8 +10,19 @@
 
 **Cost.** Such a rendition resumes up to one segment and 0.25 s later. Its position is still only as exact as the encoder's upload times.
 
-**Still open.** After a lost batch of subtitles, and in a variant that trails by two segments or more, the discontinuity comes at the hole, earlier than in the other renditions. A record may
-continue an earlier epoch without one only if it directly follows the head. An earlier attempt filled the hole with gaps, which an existing test forbids, and dropping the trailing media would lose accepted uploads.
-Nothing further was built.
+## Early discontinuities
 
-**Tests.** `TestBackloggedPlaylistsKeepTheDatesAlignedAfterALongOutage`, and the expected failure `TestSubtitlesAfterALostBatchShareTheDiscontinuityOfARestart`, in `internal/ingest/hlspush`.
+After a lost batch of subtitles, and in a rendition that trailed by two segments or more, the discontinuity came earlier than in the other renditions. Only subtitles that directly followed their head could continue its period.
+
+**Fix.** Subtitles, and trailing variants and audio, continue their head's period until the others resume. Up to ten lost segments of subtitles or video become gaps, as they do while the publisher runs.
+The leading variants get gaps for the numbers that only a trailing one supplies.
+
+**Failed attempts.** Unlisted segments first got the head's duration, which put the dates of uneven subtitles 0.53 s off, and then their share of the dates' interval, which was 0.10 s off after a takeover.
+`TestGeneratedEncodersLoseNothing` found both. They now get the head's duration only if the dates confirm it.
+
+**Changed test.** `TestUnequalRenditionsSurviveAFault` forbade every gap, and so required the early discontinuity. It now expects exactly one gap for each subtitle segment that is missing before the discontinuity, and none elsewhere.
+
+**What remains, by necessity.** A hole in a playlist needs a gap or a discontinuity. The discontinuity therefore stays at the hole in trailing audio, where players stall at a gap, and where the hole's durations are unknown
+or it exceeds ten segments. A trailing rendition with parts keeps it too, because a node may have closed its own copy of the head.
+
+**Tests.** `TestBackloggedPlaylistsKeepTheDatesAlignedAfterALongOutage`, `TestSubtitlesAfterALostBatchShareTheDiscontinuityOfARestart` and `TestTrailingRenditionSharesTheDiscontinuityOfARestart`, in `internal/ingest/hlspush`.

@@ -7,7 +7,8 @@ import (
 	"time"
 )
 
-// TestUnequalRenditionsSurviveAFault expects one discontinuity, no gap, no loss and no date that goes back.
+// TestUnequalRenditionsSurviveAFault expects one discontinuity, no loss, no date that goes back, and no gap
+// except for the subtitles that did not reach a restarting publisher.
 func TestUnequalRenditionsSurviveAFault(t *testing.T) {
 	audio := renditionSettings{"audio", 1024.0 / 48000, 0, 1}
 	for name, test := range map[string]struct {
@@ -43,8 +44,10 @@ func expectOneCleanDiscontinuity(t *testing.T, b *broadcast) {
 		}
 	}
 	for name, records := range b.publishers[0].published {
-		if actual := b.publishers[0].describe(name); strings.Count(actual, "|") != 1 || strings.Contains(actual, "gap") {
-			t.Fatalf("expected one discontinuity and no gap, got %s", actual)
+		actual := b.publishers[0].describe(name)
+		before, after, _ := strings.Cut(actual, "|")
+		if strings.Count(actual, "|") != 1 || strings.Contains(after, "gap") || strings.Count(before, "gap") != countUnreceivedSubtitles(b, name) {
+			t.Fatalf("expected one discontinuity, and %d gaps before it, got %s", countUnreceivedSubtitles(b, name), actual)
 		}
 		for index, sealed := range records[1:] {
 			if !sealed.ProgramDateTime.After(records[index].ProgramDateTime) {
@@ -52,6 +55,16 @@ func expectOneCleanDiscontinuity(t *testing.T, b *broadcast) {
 			}
 		}
 	}
+}
+
+// countUnreceivedSubtitles returns how many segments of rendition, if it is subtitles, the encoder could not upload
+// before the last one that precedes the discontinuity.
+func countUnreceivedSubtitles(b *broadcast, rendition string) (count int) {
+	records := b.listMedia(rendition)
+	for index := 1; rendition == "subtitles" && records[index].DiscontinuitySequence == records[0].DiscontinuitySequence; index++ {
+		count += b.segments[string(records[index].Body)].number - b.segments[string(records[index-1].Body)].number - 1
+	}
+	return count
 }
 
 func TestLostUploadDelaysItsSuccessorBySettleDelayOnly(t *testing.T) {

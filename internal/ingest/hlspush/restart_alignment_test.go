@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/segment"
-	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 func TestBackloggedPlaylistsKeepTheDatesAlignedAfterALongOutage(t *testing.T) {
@@ -64,9 +63,36 @@ func TestSubtitlesAfterALostBatchShareTheDiscontinuityOfARestart(t *testing.T) {
 			}
 		})
 	}
-	var violation error
-	if e.findPublished("a", "a8").DiscontinuitySequence != e.findPublished("subtitles", "subtitles8").DiscontinuitySequence {
-		violation = fmt.Errorf("the discontinuities differ:\n%s\n%s", e.describe("a"), e.describe("subtitles"))
+	e.expect("%0 %1 %2 %3 gap gap gap gap %8 %9 | %10 %11 %12 %13 %14 %15", "subtitles")
+	e.expect(formatBodies("", 0, restartNumber)+" | "+formatBodies("", restartNumber, e.next), "a")
+}
+
+func TestTrailingRenditionSharesTheDiscontinuityOfARestart(t *testing.T) {
+	const lag, outageStart = 3, 8
+	for _, test := range []struct {
+		trailing                          string
+		outageLength                      int
+		expectedLeading, expectedTrailing string
+	}{
+		{"b", 0, "%5 %6 %7 | %8 %9 %10 %11 %12 %13 %14 %15", "%4 %5 %6 %7 | %8 %9 %10 %11 %12"},
+		{"audio", 0, "%5 %6 %7 | %8 %9 %10 %11 %12 %13 %14 %15", "%4 %5 %6 %7 | %8 %9 %10 %11 %12"},
+		{"b", 2, "%5 %6 %7 gap gap | %10 %11 %12 %13 %14 %15", "%4 gap gap %7 %8 %9 | %10 %11 %12"},
+	} {
+		e := newFixture(t).startEncoder("", 0, "a", test.trailing)
+		for e.next < 16 {
+			if e.next == outageStart+test.outageLength {
+				e.restartPublisher()
+			}
+			e.runRound(func(rendition string, number int) {
+				if rendition == test.trailing {
+					number -= lag
+				}
+				if number >= 0 && (e.next < outageStart || e.next >= outageStart+test.outageLength) {
+					e.putBoth(rendition, number)
+				}
+			})
+		}
+		e.expect("%0 %1 %2 %3 %4 "+test.expectedLeading, "a")
+		e.expect("%0 %1 %2 %3 "+test.expectedTrailing, test.trailing)
 	}
-	testutil.ExpectFailure(t, "K7", violation)
 }

@@ -13,7 +13,7 @@ func countSegments(interval, segmentDuration time.Duration) int64 {
 func extrapolateMSN(history []sealedSegment, media *Media, target *period, medianDuration time.Duration) (msn uint64, isFound bool) {
 	var nearest *sealedSegment
 	for index, candidate := range history {
-		if candidate.period == target && (nearest == nil || (candidate.start-media.Start).Abs() < (nearest.start-media.Start).Abs()) {
+		if (candidate.period == target || candidate.period.isTrailing() && target.index == 1) && (nearest == nil || (candidate.start-media.Start).Abs() < (nearest.start-media.Start).Abs()) {
 			nearest = &history[index]
 		}
 	}

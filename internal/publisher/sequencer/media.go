@@ -44,6 +44,8 @@ type Run struct {
 	substitute *Run
 	// takeoverTime is the media time from which the run replaces another publisher's, or nil.
 	takeoverTime *time.Duration
+	// inheritedUntil is the media time up to which trailing tracks continue the period of an earlier process, or nil.
+	inheritedUntil *time.Duration
 	// publishedSubtitleEnd is the media time at which that publisher's subtitles end, or nil unless they were ahead of its video.
 	publishedSubtitleEnd *time.Duration
 	// dateOrigin is the program date-time of media time 0. It follows the encoder's dates if hasEncoderDates.

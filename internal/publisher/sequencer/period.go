@@ -73,7 +73,7 @@ func (s *Sequencer) startPeriodIfDue(now time.Time) bool {
 		_, isDeclared := s.declaredTypes[current.name]
 		if present := current.findPresent(); present != nil && (first == nil || compareFirstMedia(current, present, s.tracks[first.Rendition], first) < 0) {
 			first = present
-		} else if present == nil && isDeclared && current.mediaType.isAudioOrVideo() && !current.isStopped() {
+		} else if present == nil && isDeclared && current.mediaType.isAudioOrVideo() && !current.isStopped() && !current.period.isTrailing() {
 			awaited = append(awaited, current)
 		}
 	}
@@ -88,7 +88,7 @@ func (s *Sequencer) startPeriodIfDue(now time.Time) bool {
 	if absent := owner.queue[0]; absent.IsAbsent && (!owner.mediaType.isAudioOrVideo() || slices.ContainsFunc(awaited, owner.isSiblingOf)) {
 		// Subtitles do not interrupt the picture, and a late sibling may still need the absent media's MSN.
 		absent.isGap = true
-	} else if !s.sealInterruptedSegments(&first.Media, now) {
+	} else if !s.sealInterruptedSegments(&first.Media, now) && !s.resumeTrailingTracks(first.Run) {
 		s.startPeriod(&first.Media)
 	}
 	return true

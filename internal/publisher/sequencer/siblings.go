@@ -63,6 +63,9 @@ func (s *Sequencer) isSkippedBySiblings(owner *track, media *Media, target *peri
 		}
 		for _, other := range sibling.history {
 			if other.msn > owner.head.MSN && other.period.index >= target.index {
+				if target.isTrailing() {
+					return other.startsPeriod && other.period.index > 0 && other.msn == owner.head.MSN+1
+				}
 				isLater := other.period != target || owner.period != target && media.getEnd()-media.Duration/4 < other.start
 				return other.startsPeriod && isLater
 			}

@@ -9,9 +9,17 @@
 **Fix for AES-128 keys.** A restored key must give each segment valid padding. Otherwise the segment is withheld, and `problems` names the key. A wrong key passes for 1 segment in 256, so after
 a failure only a padding of at least two bytes clears the key. The first segment after the restart can still pass with that probability.
 
-**Still open** for initialization sections and SAMPLE-AES keys. The publisher receives the same requests whether or not the file was replaced, and an opaque segment does not identify its section.
-Withholding after every restart would stop every fMP4 stream until its encoder restarts, so that was not built.
+**Fix for sections.** The snapshot has each playlist's discontinuity sequence and fMP4 fragment number. A restored section is discarded if the fragment numbers have fallen, which shows another muxer.
+Without fragment numbers, it is discarded if the playlist has a discontinuity that the publisher missed. The segments are then withheld, and `problems` names the file.
 
-**Cost.** One AES block for each segment with a restored key.
+**Failed attempt.** Withholding whenever a segment was missed and no fragment numbers vouch for the section made the expected failures pass. It also failed seven tests, among them
+`TestPublisherRestartUnderARunningEncoder`: every stream of opaque segments then stopped at a restart of the publisher, until its encoder restarted.
 
-**Tests.** `TestRestoredKeyIsUsedOnlyIfItDecryptsTheSegment`, and the expected failure `TestSectionThatIsReplacedDuringAnOutageIsNotServedStale`, in `internal/ingest/hlspush`.
+**Still open, and no fix is possible:** a section or SAMPLE-AES key that is replaced with no discontinuity and no new muxer. Take two encoders that send the same segments and playlists, of which one also sends
+a new section while the publisher is down. The restarted publisher has the same disk and receives the same requests from both. The promise that sections survive a restart requires it to publish one's segments, so it publishes
+the other's. Such a replacement also breaks players that fetch from the encoder's own server, since they load a section once for each URI. The socket unit avoids the case, because the upload waits.
+
+**Cost.** One AES block for each segment with a restored key. An encoder with sections and no readable fragment numbers must resend its section if it had a discontinuity during the outage.
+Each anchor in the snapshot has two new optional fields.
+
+**Tests.** `TestRestoredKeyIsUsedOnlyIfItDecryptsTheSegment`, `TestRestoredSectionNeedsTheSameMuxerOrNoDiscontinuity`, and the expected failure `TestSectionThatIsReplacedDuringAnOutageIsNotServedStale`, in `internal/ingest/hlspush`.

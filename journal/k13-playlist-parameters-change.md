@@ -11,7 +11,11 @@ adds 0.6 s to every single rendition, and the shorter freezes players at switche
 
 **Cost.** While such sessions watch, an edge renders that playlist twice.
 
-**Still open:** the target duration and the cap. No valid playlist lists a pushed segment that exceeds the target duration. Dropping it would lose media, and ending the playlist would end every player.
-The [earlier measurements](encoder-outage.md#a-segment-longer-than-the-target-duration) chose the present answer, and nothing new was tried.
+**Still open, and no fix is possible:** the target duration and the cap. The first playlist must state the target duration before later segments exist, and a pushed segment is opaque, so the publisher cannot cut it.
+For a segment that exceeds the target, a playlist can only raise the target, state a shorter `EXTINF`, list an invalid one, omit the segment, or end. Omitting loses accepted media, and ending stops every player.
+The first three were [measured](encoder-outage.md#a-segment-longer-than-the-target-duration), which chose the present answer. Only a first target of 2 minutes, the limit on segments, always holds, and players would then be 6 minutes behind.
+
+**Still open, and not built:** the hold-back behind a CDN. Its viewers share one playlist, so it is constant only if every single rendition has the longer value from the start. That is 0.6 s more with keyframes every second,
+for every such stream, to avoid one rise in those that gain a variant. It also needs a new field in the records, because edges apply the present one to single variants too.
 
 **Tests.** `TestSessionKeepsItsPartHoldBackWhenASecondVariantAppears` in `internal/delivery`, and the expected failure `TestTargetDurationIsConstantThroughABroadcast` in `internal/publisher/sequencer`.

@@ -88,7 +88,8 @@ func (a *Adapter) emitEntry(owner *source, current *history, next *entry, now ti
 	if !current.run.hasMedia {
 		current.run.firstTime = start
 	}
-	current.anchor, current.run.hasMedia = &Anchor{next.number, start, next.duration, next.programDateTime}, true
+	fragmentNumber, _ := readFragmentNumbers(next.body)
+	current.anchor, current.run.hasMedia = &Anchor{next.number, start, next.duration, next.programDateTime, new(next.discontinuitySequence), fragmentNumber}, true
 	a.recordProgress(current.run, start, now)
 	return a.appendSegment(current, next, media, now)
 }

@@ -50,10 +50,12 @@ type listedEntry struct {
 	// programDateTime is the entry's own or extrapolated time. It is zero if the playlist has none.
 	programDateTime time.Time
 	discontinuity   bool
-	isGap           bool
-	initPaths       []string
-	initKeys, keys  []listedKey
-	tags            []string
+	// discontinuitySequence is the encoder's absolute number.
+	discontinuitySequence uint64
+	isGap                 bool
+	initPaths             []string
+	initKeys, keys        []listedKey
+	tags                  []string
 	// dateRanges holds the newest EXT-X-DATERANGE lines that precede the entry's URI in the playlist.
 	dateRanges []string
 	parts      []listedPart
@@ -159,7 +161,7 @@ func keepNewestDateRanges(lines []string) []string {
 func newListedEntry(parsed playlist.Entry, base uriResolver) (listedEntry, error) {
 	listed := listedEntry{
 		number: parsed.MSN, duration: parsed.Duration, title: strings.Clone(parsed.Title),
-		programDateTime: parsed.ProgramDateTime, discontinuity: parsed.Discontinuity, isGap: parsed.Gap,
+		programDateTime: parsed.ProgramDateTime, discontinuity: parsed.Discontinuity, discontinuitySequence: parsed.DiscontinuitySequence, isGap: parsed.Gap,
 	}
 	var err error
 	if listed.tags, err = filterTags(parsed.Tags); err != nil {

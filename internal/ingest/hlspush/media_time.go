@@ -24,6 +24,10 @@ type Anchor struct {
 	Duration time.Duration `json:"duration"`
 	// Date is the entry's program date-time, or zero.
 	Date time.Time `json:"date,omitzero"`
+	// DiscontinuitySequence is the encoder's. It is nil in a snapshot of an earlier release.
+	DiscontinuitySequence *uint64 `json:"discontinuity_sequence,omitempty"`
+	// FragmentNumber is the first result of readFragmentNumbers.
+	FragmentNumber uint64 `json:"fragment_number,omitempty"`
 }
 
 // convertDate returns the media time of date, and false if either it or the anchor's date is unknown.

@@ -101,14 +101,22 @@ func (a *Adapter) countEarlierSegments(owner *source, sample *entry, body *file)
 	return max(readSegmentIndex(body.data), listedCount) - listedCount
 }
 
-// readSegmentIndex returns how many segments its encoder process wrote before the fMP4 segment data, according to the
-// sequence number in the first movie fragment header (ISO/IEC 14496-12, section 8.8.5). It returns 0 for other data.
+// readSegmentIndex returns how many segments its encoder process wrote before the fMP4 segment data, or 0 for other data.
 func readSegmentIndex(data []byte) uint64 {
-	var firstSequence, fragmentCount uint64
+	firstSequence, fragmentCount := readFragmentNumbers(data)
+	if firstSequence == 0 || firstSequence >= maxCountedNumber {
+		return 0
+	}
+	return (firstSequence - 1) / fragmentCount
+}
+
+// readFragmentNumbers returns the sequence number in the first movie fragment header of the fMP4 segment data
+// (ISO/IEC 14496-12, section 8.8.5), and the number of its fragments. It returns zeros for other data.
+func readFragmentNumbers(data []byte) (firstSequence, fragmentCount uint64) {
 	for len(data) >= 24 {
 		size := uint64(binary.BigEndian.Uint32(data))
 		if size < 8 || size > uint64(len(data)) {
-			return 0
+			return 0, 0
 		}
 		if string(data[4:8]) == "moof" && string(data[12:16]) == "mfhd" {
 			if fragmentCount++; fragmentCount == 1 {
@@ -117,10 +125,7 @@ func readSegmentIndex(data []byte) uint64 {
 		}
 		data = data[size:]
 	}
-	if firstSequence == 0 || firstSequence >= maxCountedNumber {
-		return 0
-	}
-	return (firstSequence - 1) / fragmentCount
+	return firstSequence, fragmentCount
 }
 
 // estimateEncoderStart returns when a live encoder that lists first, after earlierCount other segments, was in the
@@ -144,6 +149,7 @@ func (a *Adapter) verifyRestoredFiles(owner *source, sample *entry, body *file) 
 		owner.encoderStartedAt = estimateEncoderStart(current.firstListing, a.countEarlierSegments(owner, sample, body))
 	}
 	a.isUnverified = false
+	a.discardReplacedSections(owner, sample, body)
 	a.discardOutdatedFiles(owner)
 }
 

@@ -1,0 +1,27 @@
+package hlspush
+
+import "slices"
+
+// discardReplacedSections removes the restored initialization sections of owner if its encoder may have replaced them
+// while the publisher was down, although its numbers continue. body is the segment of sample, the first that was paired.
+//
+// An fMP4 muxer has one section and numbers its fragments upwards, so a lower number shows another muxer. Without such
+// numbers, a section may change at any discontinuity.
+func (a *Adapter) discardReplacedSections(owner *source, sample *entry, body *file) {
+	saved, isSaved := a.restored.Anchors[owner.path]
+	if !isSaved || a.wasIdle || !owner.hasMissedStart || saved.DiscontinuitySequence == nil {
+		return
+	}
+	current := owner.getHistory()
+	mayHaveChanged := current.getLastEntry().discontinuitySequence > *saved.DiscontinuitySequence ||
+		slices.ContainsFunc(current.entries, func(listed *entry) bool { return listed.discontinuity && listed.number > saved.Number })
+	if sequence, _ := readFragmentNumbers(body.data); sequence > 0 && saved.FragmentNumber > 1 && sample.number > saved.Number {
+		mayHaveChanged = sequence < saved.FragmentNumber
+	}
+	for path, stored := range a.files.files {
+		if mayHaveChanged && !stored.knownAt.IsZero() && !stored.knownAt.After(a.restored.ObservedAt) && slices.Contains(current.getLastEntry().initPaths, path) {
+			a.files.remove(path)
+			a.files.revision++
+		}
+	}
+}

@@ -1,0 +1,41 @@
+package hlspush
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestRestoredSectionNeedsTheSameMuxerOrNoDiscontinuity(t *testing.T) {
+	const outageStart, outageEnd = 8, 10
+	for _, test := range []struct{ hasFragmentNumbers, restartsMuxer, hasDiscontinuity, isPublished bool }{
+		{true, false, false, true}, {true, false, true, true}, {true, true, false, false}, {false, false, false, true}, {false, false, true, false},
+	} {
+		e := newFixture(t).startEncoder("x", 0, "a")
+		if e.header = "#EXT-X-MAP:URI=\"init.mp4\"\n"; test.hasDiscontinuity {
+			e.tags = map[int]string{outageStart: "#EXT-X-DISCONTINUITY\n"}
+		}
+		e.put("init.mp4", "xinit")
+		for e.next < outageEnd+5 {
+			if e.next == outageEnd {
+				e.restartPublisher()
+			}
+			e.runRound(func(rendition string, number int) {
+				body := fmt.Sprint("opaque", number)
+				if test.restartsMuxer && number >= outageStart {
+					body = formatFragment(number - outageStart + 1)
+				} else if test.hasFragmentNumbers {
+					body = formatFragment(number + 1)
+				}
+				if number < outageStart || number >= outageEnd {
+					e.put(e.getSegmentPath(rendition, number), body)
+					e.putPlaylist(rendition, number)
+				}
+			})
+		}
+		if actual := len(e.published["a"]) > outageStart; actual != test.isPublished {
+			t.Errorf("%+v: got %d records", test, len(e.published["a"]))
+		} else if !actual {
+			e.expectProblem("initialization section init.mp4")
+		}
+	}
+}

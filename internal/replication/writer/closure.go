@@ -86,6 +86,7 @@ func (w *Writer) StartClosures(now time.Time) (requests []ClosureRequest) {
 			// An origin may have stored the closure, so other segments with those MSNs need another epoch.
 			w.isGranted, w.needsPartBodies = false, true
 			w.raiseProposal(now)
+			w.RecordDemand(now) // An operator's takeover may have no encoder.
 		}
 		w.closure = closureState{}
 	}

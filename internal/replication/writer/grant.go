@@ -153,6 +153,7 @@ func (w *Writer) acceptGrant(granted pendingGrant, now time.Time) {
 		}
 	}
 	w.epoch, w.isGranted, w.forcedUntil, w.standbyReason = granted.epoch, true, time.Time{}, ""
+	w.postponeExpiry(now)
 	w.sealed, w.clockMSN = replication.Position{}, 0
 	if w.skipsMSNs = granted.skipped != nil; w.skipsMSNs {
 		w.progress.ObservePosition(segment.Epoch{}, *granted.skipped)

@@ -22,9 +22,7 @@ type OriginState struct {
 
 // WatchOrigins returns the state of the origins, and postpones the time at which ExpireSpool finds the stream idle.
 func (w *Writer) WatchOrigins(now time.Time) OriginState {
-	if w.demandUntil.Before(now) {
-		w.demandUntil = now
-	}
+	w.postponeExpiry(now)
 	state := OriginState{NewestMSNs: map[string]uint64{}, NewestEpoch: w.getSpoolEpoch()}
 	for _, origin := range w.origins {
 		state.IsReachable = state.IsReachable || origin.isReachable
@@ -40,4 +38,11 @@ func (w *Writer) WatchOrigins(now time.Time) OriginState {
 	}
 	state.IsOwnEpoch = state.NewestEpoch.GetPublisherID() == segment.Epoch{Publisher: w.options.Publisher}.GetPublisherID()
 	return state
+}
+
+// postponeExpiry makes the stream count as used at now, without starting a claim.
+func (w *Writer) postponeExpiry(now time.Time) {
+	if w.demandUntil.Before(now) {
+		w.demandUntil = now
+	}
 }

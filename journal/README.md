@@ -159,7 +159,8 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 
 ## Bugs
 
-One entry for each bug. Independent testers, which are models, found the N bugs, and the K bugs come from the entries above. A lead was a suspicion. The open ones are in the [known issues](../README.md#known-issues).
+One entry for each bug. Independent testers, which are models, found the N bugs unless an entry says otherwise, and the K bugs come from the entries above. A lead was a suspicion,
+and a W entry examines an exception in the guarantees. The open ones are in the [known issues](../README.md#known-issues).
 
 - [N1: `saved_msn` covered segments that only one origin held](n1-saved-on-one-origin.md)
 - [N2: two publishers fenced each other without end in a large tree](n2-lease-expires-before-grant.md)
@@ -282,13 +283,56 @@ One entry for each bug. Independent testers, which are models, found the N bugs,
 - [N112: the documented HAProxy timed out the reloads of segments over 2 s](n112-haproxy-long-reloads.md)
 - [N113: a stream above the origins' limit was discarded silently](n113-stream-limit.md)
 - [N114: a key that rotated under one name stopped the stream](n114-key-rotation-under-one-name.md)
-- [N115: an RTMP ladder whose encoders restart in turn stays ended](n115-restarted-ladder-stays-ended.md)
-- [N116: viewers of the old names get 410 instead of a redirect](n116-cold-edge-refuses-renamed-rendition.md)
-- [N117: the redirect lowers the last MSN of the viewer's playlist](n117-redirect-lowers-msn.md)
-- [N118: the only audio playlist gets 410 until the audio returns](n118-late-audio-gets-410.md)
-- [N119: a second HLS encoder with other names removes the audio group](n119-second-encoder-replaces-ladder.md)
-- [N120: the second of two HLS encoders takes over with the wrong section, or not at all](n120-second-encoder-wrong-section.md)
-- [N121: with two HLS encoders at one URL, an ended stream resumes](n121-ended-stream-resumes.md)
+- [N115: an RTMP ladder whose encoders restarted in turn stayed ended](n115-restarted-ladder-stays-ended.md)
+- [N116: a restarted edge answered 410 for a renamed rendition](n116-cold-edge-refuses-renamed-rendition.md)
+- [N117: the redirect from a stopped variant lowered the viewer's MSNs](n117-redirect-lowers-msn.md)
+- [N118: the only audio playlist got 410 while its connection was late](n118-late-audio-gets-410.md)
+- [N119: a second HLS encoder with other names removed the audio group](n119-second-encoder-replaces-ladder.md)
+- [N120: the second of two HLS encoders took over with the wrong section, or not at all](n120-second-encoder-wrong-section.md)
+- [N121: with two HLS encoders at one URL, an ended stream resumed](n121-ended-stream-resumes.md)
+- [N122: an upgrade by the runbook suspended the session limit](n122-upgrade-order.md)
+- [N123: a takeover ended default Shaka Player with error 3000](n123-joined-audio-stops-shaka.md)
+- [N124: the session limit ended both of two simultaneous sessions](n124-both-sessions-ended.md)
+- [N125: no reserve was kept for the viewers of a disabled edge](n125-no-reserve-for-a-disabled-edge.md)
+- [N126: a refused switch was admitted into the backup edge's reserve](n126-refused-switch-at-the-backup.md)
+- [N127: a page reload ended the session of another device](n127-reload-ends-other-session.md)
+- [N128: a failed-over viewer got 410 for the video that it played](n128-audio-variant-before-video.md)
+- [N129: `/join` refused a small stream that fitted](n129-join-of-a-cold-stream.md)
+- [N130: a new session limit ended a subject's only session](n130-new-limit-ends-only-session.md)
+- [N131: `audience --since` omitted up to 10 minutes after a day](n131-since-omits-merged-interval.md)
+- [N132: `stream end` during an outage of the writer's site stopped the next broadcast](n132-next-broadcast-stops-after-site-outage.md)
+- [N133: a healed standby site replayed its outage to all viewers](n133-healed-site-replays-outage.md)
+- [N134: a standby with a new rendition replayed its backlog](n134-new-rendition-replays-backlog.md)
+- [N135: a variant that returned had lower MSNs than its siblings](n135-returning-variant.md)
+- [N136: renamed playlists froze the viewers of separate audio for seven segments](n136-renamed-audio-freezes.md)
+- [N137: an edge with an older file sent joins to a dead edge whose zone had changed](n137-dead-edge-of-a-changed-zone.md)
+- [N138: a reload advertised a listen address that needs a restart](n138-url-before-its-restart.md)
+- [N139: a rejected upload's path disclosed the token](n139-token-in-an-upload-path.md)
+- [N140: a standby of the earlier release reused MSNs during an upgrade](n140-old-standby-ignores-skip.md)
+- [N141: with long segments, a viewer who returned from its backup edge counted twice](n141-returning-viewer-counts-twice.md)
+- [N142: `status --check` passed a rotation that missed a disabled edge](n142-rotation-misses-disabled-edge.md)
+- [N143: default Shaka Player with parts froze after a publisher outage](n143-shaka-freezes-after-outage.md)
+- [N144: one failed receive call stopped the SRT port for good](n144-srt-port-stops.md)
+- [N145: an arriving viewer of whole segments waited for the next segment](n145-arriving-viewer-waits.md)
+- [N146: a second HLS encoder still left its initialization section on the first one's segments](n146-second-encoder-leaves-section.md)
+- [N147: `load` reported a missing segment if it stopped during a switch](n147-load-stops-during-switch.md)
+- [N148 and N158: a site outage just after a pause of the source delayed the takeover](n148-pause-delays-takeover.md)
+- [N149: after a skip of MSNs, a restarted edge answered 404 for saved segments](n149-saved-segments-below-skip.md)
+- [N150: after a long backlog, the publisher discarded a running encoder's files](n150-backlog-stops-fmp4-stream.md)
+- [N151: queued uploads were reported as lost although they were published](n151-backlog-reports-false-losses.md)
+- [N152: queued uploads were taken for an encoder restart](n152-backlog-taken-for-restart.md)
+- [N153: after `stream end`, a broadcast with an earlier one's playlist names was discarded](n153-earlier-names-stay-ended.md)
+- [N156: a standby behind a very slow site link took the stream from a healthy writer](n156-slow-standby-site-takes-stream.md)
+- [N157: `status` missed a publisher with an old cluster file](n157-publisher-with-old-cluster-file.md)
+- [N159: caches forwarded every request for a withdrawn preload hint](n159-withdrawn-hint-not-shared.md)
+- [N160: the segrelay player stayed `ended` through a broadcast that lacked its rendition](n160-player-stays-ended.md)
+- [N161: the documented HAProxy timed out Chromium's held reloads](n161-haproxy-times-out-held-requests.md)
+- [N162: GStreamer froze if it joined at a broadcast's first segment](n162-gstreamer-joins-at-first-segment.md)
+- [N163: an outage of both origins isolated edges during an upgrade](n163-origin-outage-during-upgrade.md)
+- [N164: video.js returns to the default audio language after an edge crash](n164-videojs-loses-language.md)
+- [N165: a node that had passed a later writer's end never ended its playlist](n165-end-below-the-head.md)
+- [N167: a late edge moves older viewers before newer ones](n167-order-of-moves.md)
+- [N168: the loss of a larger edge refused watching viewers](n168-reserve-of-unequal-edges.md)
 - [K1: one MSN named two segments when every holder was unreachable](k1-msn-used-twice.md)
 - [K2: saved segments got 404 after forks and below holes](k2-saved-segments-get-404.md)
 - [K3: a restarted edge listed only nine segments](k3-restarted-edge-lists-nine-segments.md)
@@ -297,34 +341,47 @@ One entry for each bug. Independent testers, which are models, found the N bugs,
 - [K6: dates moved ahead at each takeover](k6-dates-at-takeover.md)
 - [K7: dates or discontinuities were misaligned after a restart of the publisher](k7-alignment-after-restart.md)
 - [K8: delayed uploads were taken for an encoder restart, or a restart was missed](k8-false-and-missed-restarts.md)
-- [K9: a restarted publisher reports published MSNs as lost](k9-false-loss-report.md)
+- [K9: a restarted publisher reported published MSNs as lost](k9-false-loss-report.md)
 - [K10: acknowledged uploads were lost without a report](k10-unreported-uploads.md)
 - [K11: a file that changed while the publisher was down was served stale](k11-stale-restored-files.md)
 - [K12: part of the timeline had no entry when a variant stopped within a segment](k12-gap-after-short-segment.md)
 - [K13: playlist parameters changed during a broadcast](k13-playlist-parameters-change.md)
 - [K14: SRT did not recover some losses in a connection's first second](k14-srt-first-second.md)
-- [K15: an origin copies unsigned records from edges](k15-unsigned-records-from-edges.md)
+- [K15: an origin copied unsigned records from edges](k15-unsigned-records-from-edges.md)
 - [K16: a retired credential kept its open connections](k16-retired-credential.md)
 - [K17: a surge behind a proxy stalled watching viewers](k17-surge-behind-proxy.md)
 - [K18: viewers stall when an edge loses 75% of its CPU or link, and a 410 ends ffmpeg and mpv](k18-lost-capacity.md)
 - [K19: after a partition, an edge with room refused joins](k19-refusals-after-partition.md)
 - [K20: joins time out on a full CPU instead of getting 503](k20-joins-time-out.md)
 - [K21: a takeover waited up to 30 s, and a slightly slow encoder was never replaced](k21-slow-takeovers.md)
-- [K22: held requests of watching viewers get 503 when parents are slow](k22-held-hint-gets-503.md)
+- [K22: held requests of watching viewers got 503 when parents were slow](k22-held-hint-gets-503.md)
 - [K23: native players freeze at a discontinuity, or end after a pause](k23-native-players-at-discontinuities.md)
-- [K24: default Shaka Player freezes on a lost machine without a neighbor](k24-shaka-silent-edge.md)
+- [K24: default Shaka Player froze after a second crash, and freezes on a lost machine without a neighbor](k24-shaka-silent-edge.md)
 - [K25: one oversized stream failed every edge's health check](k25-oversized-stream-fails-health.md)
 - [K26: an edge that its CPU limits admitted too many, and then refused the renditions being played](k26-cpu-overfilled.md)
 - [K27: some joins are refused although there is room](k27-refusals-with-room.md)
 - [Lead: backfill had no deadline](lead-backfill-without-deadline.md)
 - [Lead: the failover backoff never fell while a stream was loading](lead-backoff-while-loading.md)
 - [Lead: the waits for a grant exceed the lease](lead-copy-wait-exceeds-lease.md)
+- [Lead: a restarted edge trusted the revocations of a cut-off parent](lead-cut-off-parent-claims-complete-revocations.md)
+- [Lead: `TestSnapshotsOfTheFirstReleaseAreRestored` was reported to fail now and then](lead-flaky-snapshot-test.md)
+- [Lead: `TestSplitNetworkHealsAboveBothSides` failed now and then](lead-flaky-split-test.md)
+- [Lead: a forced takeover without an encoder was discarded](lead-forced-takeover-is-discarded.md)
+- [Lead: a session was forwarded to an edge that is isolated for its stream](lead-forward-to-isolated-edge.md)
+- [Lead: a new writer reused the MSN of a part that only the other origin held](lead-grant-misses-open-parts.md)
+- [Lead: GStreamer aborted once after a gap of 2 s](lead-gstreamer-abort.md)
 - [Lead: inventories with CR line ends or an extra column were refused](lead-inventory-line-ends.md)
 - [Lead: an edge accepted `nbf: 1e19`](lead-jwt-date-overflow.md)
 - [Lead: an encoder that pauses for 630 s gets gaps](lead-long-encoder-pause.md)
 - [Lead: parents that hang count more segments sent than their children stored](lead-more-segments-sent-than-stored.md)
+- [Lead: the origins restored each other's expired rules](lead-origins-restore-expired-rules.md)
 - [Lead: outdated origin disks](lead-outdated-origin-disks.md)
 - [Lead: overlapping encoders swap AES keys](lead-overlapping-encoders-swap-keys.md)
+- [Lead: a planted fault was changed to expect another invariant](lead-planted-answer-timeout.md)
+- [Lead: a polling viewer stalled for 0.2 s when an edge hung with one node of each other tier](lead-polling-viewer-stall.md)
+- [Lead: the portable transport's eviction reset an HTTP/2 download](lead-portable-eviction-resets-a-download.md)
+- [Lead: the portable transport kept an incomplete HTTP/2 header open](lead-portable-http2-header-timeout.md)
+- [Lead: a probe over plain HTTP had no connection timeout](lead-probe-dial-timeout.md)
 - [Lead: a viewer got 503 for a segment that only the recovering origin lacked](lead-recovering-origin-blocks-backfill.md)
 - [Lead: relays did not lock their data directory](lead-relay-directory-lock.md)
 - [Lead: an origin's report could exceed the watch's line limit](lead-report-line-limit.md)
@@ -333,5 +390,25 @@ One entry for each bug. Independent testers, which are models, found the N bugs,
 - [Lead: each rule resent its shard, and each probe all rules](lead-rules-resent.md)
 - [Lead: the sample cache verified JWTs differently from an edge](lead-sample-cache-jwt.md)
 - [Lead: `shared_url` could double the audience figures](lead-shared-url-audience.md)
+- [Lead: a standby's backlog made it refuse its own encoders](lead-standby-backlog-memory.md)
 - [Lead: a relay that lacked CPU time kept a hung parent](lead-starved-relay-keeps-hung-parent.md)
+- [Lead: content steering sent a session to an edge that refuses its token](lead-steering-of-an-immovable-session.md)
+- [Lead: a peer connection was kept after its last HTTP/2 stream ID](lead-stream-ids-exhausted.md)
+- [Lead: the survey before a grant missed distant nodes](lead-survey-misses-distant-nodes.md)
+- [Lead: a takeover test compared playlists of a rendition that it had not fetched](lead-takeover-test-misses-a-rendition.md)
+- [Lead: two changed tests might hide a fault](lead-test-exemptions.md)
 - [Lead: `congestion_control: BBR` passed `validate --name`, and the node then failed to start](lead-unknown-congestion-control.md)
+- [Lead: a variant without RESOLUTION counted as audio-only](lead-variant-without-resolution.md)
+- [W3: do viewers stall when one edge loses 75% of its CPU or link?](row-w03-edge-loses-most-capacity.md)
+- [W5: does a 410 for the playing rendition end playback?](row-w05-refused-playing-rendition.md)
+- [W7: a playlist could end earlier at the backup edge or the CDN](row-w7-playlist-at-backup-or-cdn.md)
+- [W8: numbers could fall when only a disk knew the stream](row-w8-numbers-fall.md)
+- [W9: an MSN could be used twice after a split or the loss of every holder](row-w9-msn-used-twice.md)
+- [W12: the documented container command ran no watchdog](row-w12-docker-run-without-watchdog.md)
+- [W13: does one failure in a full network refuse a watching viewer?](row-w13-one-failure-in-a-full-network.md)
+- [W14: a publisher on its own machine seemed a single point of failure](row-w14-publisher-on-its-own-machine.md)
+- [W15: a takeover could wait for 30 s](row-w15-takeover-waits.md)
+- [W16: does a slow relay below a slow parent leave viewers 6 s behind?](row-w16-slow-relay-and-parent.md)
+- [W18: a recovering origin answers 503 for what it has yet to copy](row-w18-recovering-origin.md)
+- [W20: `saved_msn` referred only to the higher epoch's records](row-w20-saved-after-takeover.md)
+- [W22: a URI that one node has listed can get an error from another](row-w22-errors-for-listed-uris.md)

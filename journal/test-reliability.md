@@ -84,3 +84,26 @@ The default tests ran five times with three packages at once, on 18 cores of a m
 
 On 8df08ee the default tests passed five times in a row, with four packages at once on 32 cores. `.ci/run` ran on the same cores beside the first four and part of the fifth, and passed too.
 The load average was 12 to 22, so the cores were shared but not saturated. A few commits earlier, dd31d74 passed on pairs of cores, split into four groups of packages.
+
+## Tests of admission and routing that failed or were loosened
+
+| Test | State |
+|---|---|
+| A surge behind a proxy, its gradual fill, and the simulated proxy | Restored: no stall at all, and now for polling too. A small audience that polls is an expected failure ([K17](k17-surge-behind-proxy.md#probes)) |
+| `TestOverloadOfProxyBandwidth` sets a limit | `TestSurgeBehindAProxyWithoutALimitStallsNobody` runs the same cases without one, in long mode |
+| `TestColdEdgeWithRoomRefusesNobody` | Has its three proxy cases again. Their refusals are expected failures ([K27](k27-refusals-with-room.md)) |
+| `TestEdgeLimitsNobodyForTheirOwnSlowLines` | Replaced, because no 90% of the slowest lines can start in time. K27 excuses a tenth of refusals |
+| Timeouts of joins on a full CPU, and 1,000 joins a second over HTTPS | Checked again, and marked as [K20](k20-joins-time-out.md) |
+| Other edges 60% instead of 80% full | Restored as `BusyCPU`. It passed with a loss of 50%, and failed with 75% ([W3](row-w03-edge-loses-most-capacity.md)) |
+| 12 edges instead of 8 | Restored with the slow edges on one machine, and [fixed](k18-lost-capacity.md#one-slow-machine-in-a-small-network) |
+| Refusals in the last 0.1% | Checked again, and marked as K27 |
+| `TestLostCapacityAffectsOnlyTheNewestViewers` | The link's case is fixed. The CPU's is marked as [N167](n167-order-of-moves.md) |
+| The admission simulation with more seeds | With `SEGRELAY_SEED_FACTOR=4`, over 500 runs broke no promise outside the expected failures |
+| `TestViewersLeaveASlowEdgeDuringASurge` | Still fails now and then with 75% of the CPU gone, on 4 shared cores. K18 now excuses only its stalls |
+| `TestHouseholdOverload` behind a shaper, `TestViewersAreNotPassedAroundWhenAllEdgesSlowDown` | Not run again, and no cause was found. They need more idle cores than there were |
+| `TestLateViewersLeaveAnEdgeWhoseLinkDegrades` | Fixed, as follows |
+
+That test allows a delay of 4 s, and 56 runs had 2.6 to 3.96 s. Behind a proxy, the edge measured a line only once its viewer was a whole segment behind. Traces showed that 8 of the 13 slowed viewers
+sometimes just missed that, which cost another slow download. A player that reloads after its download now counts as soon as one download takes 1.25 segment durations without any blocked reload.
+In 32 further runs the delay was 2.1 to 2.7 s, and 2 had stalls instead of 44 of the 56. Other kinds of players are measured as before.
+`TestEdgeFindsASlowedProxyBeforeViewersAreASegmentBehind` in `internal/session` covers it.

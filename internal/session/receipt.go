@@ -29,6 +29,8 @@ type receiptState struct {
 	// isSequential is true once a reload has promptly followed a download. wasPrompt is true if the latest request promptly followed its playlist, by requestDelay.
 	isSequential, wasPrompt bool
 	requestDelay            time.Duration
+	// hasWaited is true if a reload of any rendition has blocked since transferTimer.requested.
+	hasWaited bool
 	// listedAt is when a playlist first gave the session transferTimer.listedMSN.
 	listedAt time.Time
 	// timedAt is the end of the latest download whose end is known. It had rate, in bytes a second, and isLong
@@ -71,8 +73,17 @@ func (s *Session) inferReceiptFromSegment(media *Media, now time.Time) {
 		if !hasReloaded && media.PartDuration == 0 && (wasDownloading || r.isSequential || t.wasBehind && s.isStarting) {
 			s.timeDownload(now)
 		}
+		t.wasBehind = t.wasBehind || media.PartDuration == 0 && s.isOverdue(now)
 	}
+	r.hasWaited = false
 	r.isRecorded, r.wasPrompt, r.requestDelay = false, isPrompt, now.Sub(r.listedAt)
+}
+
+// isOverdue reports whether a player that reloads after its downloads has needed much longer than a segment duration for
+// transferTimer.requested. That shows a slow path before the player is a whole segment behind.
+func (s *Session) isOverdue(now time.Time) bool {
+	t, r := &s.transfers, &s.receipts
+	return r.isSequential && !r.hasWaited && now.Sub(t.getTransferStart()) > t.requested.Duration*5/4 && t.requestedAt.After(s.table.findResumeTime(now))
 }
 
 // inferReceiptFromReload takes a blocking reload for the segment after media. Some players send it when their download

@@ -143,7 +143,7 @@ func (s *Session) RecordPlaylist(media *Media, hasEnded bool, now time.Time) {
 func (s *Session) HoldPlaylist(media *Media, deadline, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.classifyMedia(media, now).IsVariant {
+	if s.receipts.hasWaited = true; s.classifyMedia(media, now).IsVariant {
 		s.heldUntil, s.probing.hasBlocked = deadline.Add(maxTimerDelay), true
 		s.inferReceiptFromReload(media, now)
 	}

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -42,5 +43,23 @@ func TestSampleCachesCoalesceAPreloadHintThatGetsNoPart(t *testing.T) {
 				t.Errorf("expected at most 4 requests to the edge for %d viewers, got %d", viewerCount, requestCount.Load())
 			}
 		})
+	}
+}
+
+func TestSampleNginxRaisesAShortPartHoldBack(t *testing.T) {
+	t.Parallel()
+	const format = "#EXTM3U\n#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=%s\n"
+	edge := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Content-Type", "application/vnd.apple.mpegurl")
+		fmt.Fprintf(writer, format, request.URL.RawQuery)
+	}))
+	t.Cleanup(edge.Close)
+	for _, configName := range []string{"nginx.conf", "nginx-jwt.conf"} {
+		baseURL := startSampleCache(t, configName, edge)
+		for holdBack, expected := range map[string]string{"0.63": "1.63", "1.5": "1.5"} {
+			if _, body := fetchURL(t, baseURL+"parts.m3u8?"+holdBack, ""); string(body) != fmt.Sprintf(format, expected) {
+				t.Errorf("%s: expected a PART-HOLD-BACK of %s for %s, got:\n%s", configName, expected, holdBack, body)
+			}
+		}
 	}
 }

@@ -28,6 +28,9 @@ const getResponseHeader = (networkDetails, name) => (networkDetails instanceof X
 /** @param {string} playlistUrl */
 const getRenditionName = (playlistUrl) => decodeURIComponent(new URL(playlistUrl).pathname.split('/').at(-2));
 
+/** @param {string} url */
+const isSessionUrl = (url) => /\/live\/[^/]+\/s\//.test(new URL(url).pathname);
+
 /**
  * A CDN has no session to report to, and might cache each query separately. An edge can send a session there at any time.
  * @param {string} url
@@ -35,7 +38,7 @@ const getRenditionName = (playlistUrl) => decodeURIComponent(new URL(playlistUrl
  */
 const removeSharedCmcd = (url) => {
   const parsed = new URL(url);
-  if (!/\/live\/[^/]+\/s\//.test(parsed.pathname)) {
+  if (!isSessionUrl(url)) {
     parsed.search = parsed.search.slice(1).split('&').filter((parameter) => !parameter.startsWith('CMCD=')).join('&');
   }
   return parsed;
@@ -282,8 +285,9 @@ class PlaybackSession {
   }
 
   /** @param {import('hls.js').LevelDetails} details Sets the target latency and the timeouts. */
-  #adaptToParts({ partTarget, targetduration }) {
-    const holdBackSeconds = HOLD_BACK_PART_COUNT * partTarget;
+  #adaptToParts({ partTarget, partHoldBack, targetduration, url }) {
+    // A cache may have raised PART-HOLD-BACK to cover its own delay.
+    const holdBackSeconds = isSessionUrl(url) ? HOLD_BACK_PART_COUNT * partTarget : partHoldBack;
     const networkSeconds = Math.min(HOLD_BACK_ROUND_TRIP_COUNT * this.hls.ttfbEstimate / 1000, targetduration);
     // PART-HOLD-BACK also covers a switch within a segment, which this player avoids.
     this.hls.targetLatency = holdBackSeconds + networkSeconds;

@@ -130,9 +130,9 @@ func (h *history) recordSegment(t *track, msn int64, listed *entry, verified *ve
 	} else if verified != nil && t == &h.viewer.video {
 		// Real video carries neither its encoder nor its upload time, so only a discontinuity shows an outage.
 		if listed.discontinuity && !h.lastUpload.IsZero() {
-			h.recordUpload(verified.firstResponseTime, listed.duration, t.getHoldBack(listed))
+			h.recordRealOutage(t, listed, verified.firstResponseTime)
 		}
-		h.lastUpload = verified.firstResponseTime
+		h.lastUpload, h.lastDate = verified.firstResponseTime, listed.startTime
 	}
 	if t == &h.viewer.video {
 		if listed.discontinuity {
@@ -149,6 +149,21 @@ func (h *history) recordSegment(t *track, msn int64, listed *entry, verified *ve
 	}
 	if h.updateBuffer(t, now); t == &h.viewer.video && verified != nil {
 		h.recordArrival(now)
+	}
+}
+
+// recordRealOutage records the outage before listed, real video after a discontinuity, which arrived at arrivalTime. It lasts at most
+// as long as the dates show, or as a takeover may. The rest of the wait is the network's.
+func (h *history) recordRealOutage(t *track, listed *entry, arrivalTime time.Time) {
+	var dateInterval time.Duration
+	if !h.lastDate.IsZero() && !listed.startTime.IsZero() {
+		dateInterval = listed.startTime.Sub(h.lastDate)
+	}
+	end := h.lastUpload.Add(min(arrivalTime.Sub(h.lastUpload), max(h.viewer.getMaxDelay(), dateInterval+listed.duration)))
+	if dateInterval > listed.duration*3/2 {
+		h.recordUpload(end, listed.duration, t.getHoldBack(listed))
+	} else {
+		h.recordTakeover(end)
 	}
 }
 

@@ -16,6 +16,8 @@ type playback struct {
 	// lastUpload is the upload start of the latest video segment, and outage the encoder's latest outage.
 	lastUpload time.Time
 	outage     report.Interval
+	// lastDate is the program date-time of the latest segment of real video, or zero.
+	lastDate time.Time
 	// resumeTime is the earliest time at which the media after outage plays.
 	resumeTime time.Time
 }

@@ -103,7 +103,10 @@ func (v *viewer) playBroadcast(edge history.Node) error {
 		}
 		dueAt := v.getUploadTime(v.playedIndex + 1)
 		if lastIndex := int(v.lastIndex.Load()); lastIndex > 0 && v.playedIndex >= lastIndex {
-			dueAt = dueAt.Add(max(EndGracePeriod, standbyLiveSegmentCount*v.SegmentDuration))
+			dueAt = v.getUploadTime(lastIndex).Add(v.SegmentDuration / 2)
+			if !v.EndsByCommand {
+				dueAt = dueAt.Add(max(EndGracePeriod, standbyLiveSegmentCount*v.SegmentDuration-v.SegmentDuration/2))
+			}
 		}
 		if delay := min(time.Since(dueAt), time.Since(v.resumedAt)); delay > v.getDelayLimit() {
 			return fmt.Errorf("nothing followed segment %d for %v after it was due; last reload: %v\n%s", v.playedIndex, delay, reloadErr, trimPlaylist(body))

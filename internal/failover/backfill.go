@@ -7,7 +7,8 @@ func (p *Policy) checkBackfillDeadlines() {
 		return
 	}
 	for key, state := range p.progress {
-		if state.head.BackfillAge > 0 && state.source != nil {
+		// A parent that has sent nothing yet may be fetching the record itself, as the others would have to.
+		if state.head.IsBackfillArriving && state.source != nil {
 			p.checkBackfillDeadline(key, state)
 		}
 	}
@@ -15,9 +16,6 @@ func (p *Policy) checkBackfillDeadlines() {
 
 func (p *Policy) checkBackfillDeadline(key Key, state *progress) {
 	deadline := p.computeDeadline(state, state.stream.backoff)
-	if !state.head.IsBackfillArriving {
-		deadline = p.extendForRepair(deadline)
-	}
 	if state.dueAge >= 0 || min(state.head.BackfillAge, p.clock-p.switchedAt) < deadline {
 		return
 	}

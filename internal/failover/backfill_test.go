@@ -38,3 +38,13 @@ func TestBackoffOfAFailoverEndsWhileATimelyStreamIsLoading(t *testing.T) {
 		}
 	}
 }
+
+func TestBackfillThatWaitsAtAHealthyParentIsNotFetchedAgain(t *testing.T) {
+	h := startHarness(t)
+	startedAt := h.now
+	h.editInput = func(input Input) {
+		input.Heads[testKey] = Head{NextMSN: 11, TargetDuration: time.Second, Ended: true, IsLoading: true, BackfillAge: h.now.Sub(startedAt)}
+	}
+	h.run(5 * time.Second)
+	h.expectSwitches()
+}

@@ -2,6 +2,7 @@ package hlspush
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -22,6 +23,9 @@ const (
 	// maxProcessFileCount bounds process.files. It covers two segments with a section and 16 keys each.
 	maxProcessFileCount = 34
 )
+
+// errReplaced marks the wait of getReplacementTimeout, after which the segment is published.
+var errReplaced = errors.New("was replaced, perhaps by another encoder process")
 
 // process is one encoder process, as one source knows it. Its histories share it.
 type process struct {
@@ -203,7 +207,7 @@ func (a *Adapter) chooseResourceVersion(kind string, current *history, pending *
 		current.process.files[stored.path] = usedFile{file: own.file, foreignChecksum: stored.checksum}
 		return own.file, nil
 	case now.Sub(stored.completedAt) < a.getReplacementTimeout(kind) && !pending.discontinuity && !a.isDraining:
-		return nil, fmt.Errorf("its %s %s was replaced, perhaps by another encoder process", kind, stored.path)
+		return nil, fmt.Errorf("its %s %s %w", kind, stored.path, errReplaced)
 	}
 	return stored, nil
 }

@@ -2,6 +2,7 @@ package hlspush
 
 import (
 	"cmp"
+	"errors"
 	"hash/crc32"
 	"math"
 	"time"
@@ -23,7 +24,8 @@ func (a *Adapter) pairEntries(owner *source, current *history, now time.Time) {
 		if pending.state != statePending || pending.isGap {
 			continue
 		}
-		if a.pairEntry(owner, current, pending, now); pending.state == statePending && now.Sub(pending.listedAt) > 2*a.getReorderTimeout() {
+		a.pairEntry(owner, current, pending, now)
+		if pending.state == statePending && !errors.Is(pending.resourceError, errReplaced) && now.Sub(pending.listedAt) > 2*a.getReorderTimeout() {
 			a.reportPending(owner, current, pending)
 		}
 	}

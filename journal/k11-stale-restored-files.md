@@ -20,6 +20,6 @@ a new section while the publisher is down. The restarted publisher has the same 
 the other's. Such a replacement also breaks players that fetch from the encoder's own server, since they load a section once for each URI. The socket unit avoids the case, because the upload waits.
 
 **Cost.** One AES block for each segment with a restored key. An encoder with sections and no readable fragment numbers must resend its section if it had a discontinuity during the outage.
-Each anchor in the snapshot has two new optional fields.
+Each anchor in the snapshot has two new optional fields. A publisher of ea79850 was upgraded under a running ffmpeg with fMP4 and then restarted again, and the stream continued both times.
 
 **Tests.** `TestRestoredKeyIsUsedOnlyIfItDecryptsTheSegment`, `TestRestoredSectionNeedsTheSameMuxerOrNoDiscontinuity`, and the expected failure `TestSectionThatIsReplacedDuringAnOutageIsNotServedStale`, in `internal/ingest/hlspush`.

@@ -19,17 +19,19 @@ func (a *Adapter) dateFirstRun(owner *source, first *history) {
 	}
 	startedAt := estimateEncoderStart(listed, earlierCount)
 	saved, isSaved := a.restored.Anchors[owner.path]
-	own.isContinuation = startedAt.Before(a.restored.ObservedAt) && (isSaved && a.hasRunSinceSnapshot(saved, first) || len(a.restored.Anchors) == 0 && len(listed.entries) > 1)
+	// This process has missed no upload, so numbers that stood still show a suspension and not a restart.
+	if isSaved && a.wasIdle && len(listed.entries) > 1 && listed.getLastNumber() > saved.Number && hasAdvancedBy(saved, first, 0) && !first.hasDiscontinuityAfter(saved.Number) {
+		own.startedAt, own.isContinuation = a.restored.ObservedAt, true
+		return
+	}
+	own.isContinuation = startedAt.Before(a.restored.ObservedAt) && (isSaved && hasAdvancedBy(saved, first, listed.getWriteTime().Sub(a.restored.ObservedAt)) || len(a.restored.Anchors) == 0 && len(listed.entries) > 1)
 	if own.isContinuation || !isSaved && len(listed.entries) > 1 {
 		own.startedAt = startedAt
 	}
 }
 
-// hasRunSinceSnapshot reports whether the media from saved, a restored anchor, to the first listing of current lasts as
-// long as the time between them.
-func (a *Adapter) hasRunSinceSnapshot(saved Anchor, current *history) bool {
-	listed := current.firstListing
-	elapsed := listed.getWriteTime().Sub(a.restored.ObservedAt)
+// hasAdvancedBy reports whether the media from saved, a restored anchor, to the first listing of current lasts about elapsed.
+func hasAdvancedBy(saved Anchor, current *history, elapsed time.Duration) bool {
 	tolerance := observationInterval + maxProgressErrorIntervals*max(saved.Duration, time.Second) + elapsed/10
-	return (current.measureInterval(saved.Number+1, listed.getLastNumber()+1) - elapsed).Abs() <= tolerance
+	return (current.measureInterval(saved.Number+1, current.firstListing.getLastNumber()+1) - elapsed).Abs() <= tolerance
 }

@@ -13,8 +13,7 @@ func (a *Adapter) discardReplacedSections(owner *source, sample *entry, body *fi
 		return
 	}
 	current := owner.getHistory()
-	mayHaveChanged := current.getLastEntry().discontinuitySequence > *saved.DiscontinuitySequence ||
-		slices.ContainsFunc(current.entries, func(listed *entry) bool { return listed.discontinuity && listed.number > saved.Number })
+	mayHaveChanged := current.getLastEntry().discontinuitySequence > *saved.DiscontinuitySequence || current.hasDiscontinuityAfter(saved.Number)
 	if sequence, _ := readFragmentNumbers(body.data); sequence > 0 && saved.FragmentNumber > 1 && sample.number > saved.Number {
 		mayHaveChanged = sequence < saved.FragmentNumber
 	}
@@ -24,4 +23,8 @@ func (a *Adapter) discardReplacedSections(owner *source, sample *entry, body *fi
 			a.files.revision++
 		}
 	}
+}
+
+func (h *history) hasDiscontinuityAfter(number uint64) bool {
+	return slices.ContainsFunc(h.entries, func(listed *entry) bool { return listed.discontinuity && listed.number > number })
 }

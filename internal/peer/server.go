@@ -115,6 +115,7 @@ func Listen(options ServerOptions) (*Server, error) {
 		ReadHeaderTimeout: processTimeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
 		ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug), ConnContext: s.trackClient, ConnState: s.untrackClient,
 	}
+	s.server.HTTP2.MaxEncoderHeaderTableSize = listener.HTTP2EncoderTableSize
 	s.Handle("POST /v1/watch", NodeRoles, s.serveWatch)
 	s.Handle("GET /v1/segments/{stream}/{rendition}/{msn}", NodeRoles, s.serveSegments)
 	s.Handle("GET /v1/held/{stream}/{rendition}/{file}", NodeRoles, s.serveHeld)

@@ -53,6 +53,8 @@ func Start(socket net.Listener, options *transport.Options) *Engine {
 			MaxConcurrentStreams: transport.MaxConcurrentStreams,
 			MaxReadFrameSize:     16 << 10,
 			WriteByteTimeout:     options.WriteTimeout,
+
+			MaxEncoderHeaderTableSize: listener.HTTP2EncoderTableSize,
 		},
 		DisableGeneralOptionsHandler: true,
 	}

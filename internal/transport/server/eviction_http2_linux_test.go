@@ -17,8 +17,7 @@ func TestConnectionLimitKeepsAnUnacknowledgedHTTP2Response(t *testing.T) {
 		framer := http2.NewFramer(download, download)
 		requireNoError(t, framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1 << 20}))
 		requireNoError(t, framer.WriteWindowUpdate(0, 1<<20))
-		const getRoot = "\x82\x87\x84\x01\x01a" // HPACK for GET https://a/
-		requireNoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte(getRoot), EndStream: true, EndHeaders: true}))
+		requireNoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte(rootRequestBlock), EndStream: true, EndHeaders: true}))
 		f.waitForStats("a written response", func(s transport.Stats) bool { return s.Responses == 1 && s.ResponsesInFlight == 0 })
 		for range 20 {
 			f.dialTCP()

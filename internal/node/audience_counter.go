@@ -19,6 +19,9 @@ import (
 // An origin saves its figures every figuresSaveInterval, and copies the other origin's every figuresCopyInterval.
 const figuresSaveInterval, figuresCopyInterval = 10 * time.Second, time.Minute
 
+// figuresRetryInterval replaces figuresCopyInterval until the first complete copy.
+const figuresRetryInterval = time.Second
+
 // recentFiguresAge is the time that a copy covers. After a longer interruption, an origin copies each stream's whole history.
 const recentFiguresAge = 5 * figuresCopyInterval
 
@@ -27,9 +30,13 @@ type audienceCounter struct {
 	node       *Node
 	hasChanged atomic.Bool
 	shared     atomic.Pointer[[]audience.SharedSubject]
-	// Only saveFigures uses unsavedSince, by stream. Only copyFromOtherOrigins uses copiedAt, the time of its last success.
+	// isFirstCopySaved is true once the result of the first attempt to copy the other origin's figures is on disk.
+	isFirstCopySaved atomic.Bool
+	// Only the goroutine of copyFromOtherOrigins uses copiedAt, the time of its last success, and expiredAt, that of its last Figures.Expire.
+	copiedAt, expiredAt time.Time
+	// saveMu orders the calls of saveFigures, and guards unsavedSince, which is by stream.
+	saveMu       sync.Mutex
 	unsavedSince map[string]time.Time
-	copiedAt     time.Time
 
 	mu       sync.Mutex
 	figures  audience.Figures
@@ -60,8 +67,31 @@ func (n *Node) startAudienceCounter() *audienceCounter {
 	}
 	repeat(audience.TickInterval, func(context.Context) { c.addReports() })
 	repeat(figuresSaveInterval, func(context.Context) { c.saveFigures() })
-	repeat(figuresCopyInterval, c.copyFromOtherOrigins)
+	n.runUntilClose(c.runCopies)
 	return c
+}
+
+// runCopies saves the first copy at once, because the operator replaces the other origin's disk when this one is ready.
+func (c *audienceCounter) runCopies(ctx context.Context) {
+	for ctx.Err() == nil {
+		wasComplete := !c.copiedAt.IsZero()
+		c.copyFromOtherOrigins(ctx)
+		isComplete := !c.copiedAt.IsZero()
+		if isComplete != wasComplete || !c.isFirstCopySaved.Load() {
+			c.saveFigures()
+			c.isFirstCopySaved.Store(true)
+		}
+		if isComplete {
+			protocol.Sleep(ctx, figuresCopyInterval)
+		} else {
+			protocol.Sleep(ctx, figuresRetryInterval)
+		}
+	}
+}
+
+// isLoadingFigures reports whether an origin has yet to save the other origin's figures.
+func (n *Node) isLoadingFigures() bool {
+	return n.audienceCounter != nil && !n.audienceCounter.isFirstCopySaved.Load()
 }
 
 func (c *audienceCounter) addReports() {
@@ -126,6 +156,9 @@ func (c *audienceCounter) copyFromOtherOrigins(ctx context.Context) {
 		c.figures.Merge(figures)
 	}
 	recent, failures := client.FetchRecentFigures(ctx, others, recentFiguresAge)
+	if len(failures) > 0 && c.copiedAt.IsZero() && time.Since(c.expiredAt) < figuresCopyInterval {
+		return // A retry that gets nothing causes no save.
+	}
 	mergeFigures(recent)
 	if time.Since(c.copiedAt) > recentFiguresAge-figuresCopyInterval {
 		for stream := range recent {
@@ -144,5 +177,6 @@ func (c *audienceCounter) copyFromOtherOrigins(ctx context.Context) {
 	if len(c.figures) > 0 {
 		c.hasChanged.Store(true)
 	}
-	c.figures.Expire(time.Now())
+	c.expiredAt = time.Now()
+	c.figures.Expire(c.expiredAt)
 }

@@ -55,6 +55,8 @@ func (c *audienceCounter) loadFigures() {
 }
 
 func (c *audienceCounter) saveFigures() {
+	c.saveMu.Lock()
+	defer c.saveMu.Unlock()
 	if !c.hasChanged.Swap(false) {
 		return
 	}

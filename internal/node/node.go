@@ -210,6 +210,8 @@ func (n *Node) CheckReady() error {
 		return errors.New(state.String())
 	case n.isLoadingRevocations():
 		return errors.New("loading revocations")
+	case n.isLoadingFigures():
+		return errors.New("copying the audience figures")
 	case n.origin != nil:
 		return n.origin.CheckReady()
 	case !n.upstream.IsWarm():

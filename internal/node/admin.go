@@ -76,7 +76,7 @@ func (n *Node) collectSummaries() []peer.Summary {
 func (n *Node) buildSummary() peer.Summary {
 	report, _ := json.Marshal(n.buildReport()) // A Report holds only strings, integers and booleans.
 	return peer.Summary{
-		Name: n.self.Name, ReportedAt: time.Now(), Positions: peer.BuildPositions(n.store), Status: report,
+		Name: n.self.Name, ReportedAt: time.Now(), StartedAt: n.startedAt, Positions: peer.BuildPositions(n.store), Status: report,
 		Audience: n.audience.encodeReport(), FinalAudiences: n.peers.ListFinalAudiences(),
 	}
 }

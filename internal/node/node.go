@@ -42,6 +42,7 @@ type Node struct {
 	// self is the node's entry at start. A reload does not change its tier or listeners.
 	self         config.Node
 	startCluster *config.Cluster
+	startedAt    time.Time
 	cluster      atomic.Pointer[config.Cluster]
 	bundle       *credentials.Bundle
 
@@ -71,7 +72,7 @@ func Start(options Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{options: options, logger: options.Logger.With("node", options.Name), self: self, startCluster: cluster}
+	n := &Node{options: options, logger: options.Logger.With("node", options.Name), self: self, startCluster: cluster, startedAt: time.Now()}
 	n.cluster.Store(cluster)
 	if err := n.start(cluster); err != nil {
 		n.Close()

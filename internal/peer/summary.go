@@ -13,6 +13,10 @@ type Summary struct {
 	Name string `json:"name"`
 	// ReportedAt is the node's own clock. It orders two summaries of the same node.
 	ReportedAt time.Time `json:"reported_at"`
+	// StartedAt is on the same clock, and identifies the process.
+	StartedAt time.Time `json:"started_at,omitzero"`
+	// IsDuplicated is true if another process reports under Name at the same time.
+	IsDuplicated bool `json:"duplicated,omitempty"`
 	// Age is the sum of the times for which the nodes on its way have held the summary.
 	Age time.Duration `json:"age,omitempty"`
 	// Positions lets an origin continue above everything that any node remembers.
@@ -23,6 +27,22 @@ type Summary struct {
 	Audience json.RawMessage `json:"audience,omitempty"`
 	// FinalAudiences is the result of Server.ListFinalAudiences.
 	FinalAudiences []json.RawMessage `json:"final_audiences,omitempty"`
+}
+
+// Merge returns the newer of s and other, which have the same Name. s may be the zero value.
+func (s Summary) Merge(other Summary) Summary {
+	isDuplicated := s.IsDuplicated || other.IsDuplicated ||
+		!s.StartedAt.Equal(other.StartedAt) && s.startedBeforeReportOf(other) && other.startedBeforeReportOf(s)
+	if !other.ReportedAt.Before(s.ReportedAt) {
+		s = other
+	}
+	s.IsDuplicated = isDuplicated
+	return s
+}
+
+// startedBeforeReportOf compares only durations, so the clocks need not agree. The margin covers the transfers, which Age omits.
+func (s Summary) startedBeforeReportOf(other Summary) bool {
+	return !s.StartedAt.IsZero() && s.Age+s.ReportedAt.Sub(s.StartedAt) > other.Age+summaryTimeout
 }
 
 // Position holds the highest values among the heads of one stream's renditions.

@@ -66,10 +66,8 @@ func (s *Server) GetSummaries(includeOrigins bool) []Summary {
 			return
 		}
 		for _, summary := range w.summaries {
-			if !summary.ReportedAt.Before(newest[summary.Name].ReportedAt) {
-				summary.Age += time.Since(w.summariesAt)
-				newest[summary.Name] = summary
-			}
+			summary.Age += time.Since(w.summariesAt)
+			newest[summary.Name] = newest[summary.Name].Merge(summary)
 		}
 	})
 	return slices.SortedFunc(maps.Values(newest), func(a, b Summary) int { return cmp.Compare(a.Name, b.Name) })

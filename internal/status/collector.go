@@ -89,9 +89,7 @@ func decodeNewestReports(answers [][]peer.Summary) map[string]*Report {
 	newest := map[string]peer.Summary{}
 	for _, summaries := range answers {
 		for _, summary := range summaries {
-			if !summary.ReportedAt.Before(newest[summary.Name].ReportedAt) {
-				newest[summary.Name] = summary
-			}
+			newest[summary.Name] = newest[summary.Name].Merge(summary)
 		}
 	}
 	reports := make(map[string]*Report, len(newest))
@@ -100,7 +98,7 @@ func decodeNewestReports(answers [][]peer.Summary) map[string]*Report {
 		if err := json.Unmarshal(summary.Status, report); err != nil {
 			report = &Report{NotReady: "its report is unreadable"}
 		}
-		reports[name] = report
+		report.IsDuplicated, reports[name] = summary.IsDuplicated, report
 	}
 	return reports
 }

@@ -108,6 +108,7 @@ func (n Node) listConditions(expectedDigest, commonGenerations, commonVersion st
 	if n.Ingest != nil {
 		check(n.Ingest.DiskError != "", HealthCritical, "disk error: "+n.Ingest.DiskError)
 	}
+	check(n.IsDuplicated, HealthCritical, "several processes run under this name")
 	check(n.Draining, HealthWarning, "draining")
 	check(n.NotReady != "" && !n.Draining, HealthCritical, "not ready: "+n.NotReady)
 	check(n.DelayMilliseconds != nil && *n.DelayMilliseconds > maxDelayMilliseconds, HealthWarning, "segments arrive more than 1 s after their upload, or the clock is off")

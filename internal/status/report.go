@@ -21,6 +21,8 @@ type Report struct {
 	// NotReady is the reason why /readyz fails.
 	NotReady string `json:"not_ready,omitempty"`
 	Draining bool   `json:"draining,omitempty"`
+	// IsDuplicated is peer.Summary.IsDuplicated. The collector sets it.
+	IsDuplicated bool `json:"duplicated,omitempty"`
 
 	Viewers int `json:"viewers,omitempty"`
 	// StreamViewers counts the viewers by stream and rendition.

@@ -107,9 +107,13 @@ func (o *Origin) askHeads(ctx context.Context, stream string, tier []*neighbor) 
 
 // checkWriterUnreachable returns the value of claim.IsWriterUnreachable.
 func (o *Origin) checkWriterUnreachable(ctx context.Context, stream string, claim replication.Claim) (isUnreachable bool) {
-	if o.update(func(now time.Time) { isUnreachable = o.replica.MayWriterBeUnreachable(stream, claim, now) }); isUnreachable {
-		answers := o.askHeads(ctx, stream, slices.DeleteFunc(o.listNeighbors(0), func(other *neighbor) bool { return other.IsOrigin }))
-		o.update(func(now time.Time) { isUnreachable = o.replica.IsWriterUnreachable(stream, claim, answers, now) })
+	var needsTier bool
+	o.update(func(now time.Time) { needsTier = o.replica.MayWriterBeUnreachable(stream, claim, now) })
+	for tierCount := 0; needsTier; tierCount++ {
+		answers := o.askHeads(ctx, stream, slices.DeleteFunc(o.listNeighbors(tierCount), func(other *neighbor) bool { return other.IsOrigin }))
+		o.update(func(now time.Time) {
+			isUnreachable, needsTier = o.replica.IsWriterUnreachable(stream, claim, answers, now)
+		})
 	}
 	return isUnreachable
 }

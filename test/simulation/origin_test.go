@@ -323,7 +323,7 @@ func (o *originProcess) serveClaim(claim replication.Claim, reply func(*replicat
 		return
 	}
 	o.askHeads(o.cluster.shieldHosts, func(answers map[string]peer.Heads) {
-		claim.IsWriterUnreachable = o.replica.IsWriterUnreachable(streamName, claim, answers, o.now())
+		claim.IsWriterUnreachable, _ = o.replica.IsWriterUnreachable(streamName, claim, answers, o.now())
 		o.decideClaim(claim, reply)
 	})
 }

@@ -21,8 +21,9 @@ func (r *Replica) MayWriterBeUnreachable(streamName string, claim replication.Cl
 }
 
 // IsWriterUnreachable returns the value of replication.Claim.IsWriterUnreachable. answers holds the heads of the tier below.
-// At least half of the nodes that keep up with this origin must lag too. One node among several decides nothing.
-func (r *Replica) IsWriterUnreachable(streamName string, claim replication.Claim, answers map[string]peer.Heads, now time.Time) bool {
+// At least half of the nodes that keep up with this origin must lag too. One node among several decides nothing:
+// if it is one of two, isTied is true, and the owner repeats the call with the heads of the next tier.
+func (r *Replica) IsWriterUnreachable(streamName string, claim replication.Claim, answers map[string]peer.Heads, now time.Time) (isUnreachable, isTied bool) {
 	for name, announcedMSN := range r.listUnreceivedMSNs(streamName, claim, now) {
 		ownMSN, followerCount, laggingCount := r.getRendition(streamName, name).segments.GetNewest().MSN, 0, 0
 		for _, heads := range answers {
@@ -33,10 +34,11 @@ func (r *Replica) IsWriterUnreachable(streamName string, claim replication.Claim
 			}
 		}
 		if laggingCount > 0 && laggingCount >= min(2, followerCount) && 2*laggingCount >= followerCount {
-			return true
+			return true, false
 		}
+		isTied = isTied || laggingCount == 1 && followerCount == 2
 	}
-	return false
+	return false, isTied
 }
 
 // listUnreceivedMSNs returns the announced MSN of each rendition for which MayWriterBeUnreachable holds.

@@ -76,13 +76,13 @@ func (w *Writer) FinishProbe(probe Probe, hasSucceeded bool, now time.Time) {
 		if origin.name == probe.Origin {
 			origin.awaitsProbe = !hasSucceeded
 		}
-		hasSlowOrigin = hasSlowOrigin || origin.isReachable && origin.awaitsProbe
+		hasSlowOrigin = hasSlowOrigin || origin.awaitsProbe || !origin.isReachable && origin.incarnation != ""
 	}
 	switch {
 	case !hasSucceeded:
 		w.isLinkShared = w.isLinkShared || probe.wasSuccessorBehind
 	case hasSlowOrigin:
-		// The probed origin may be on this side of the slow link.
+		// The probed origin may be on this side of the slow link, across which requests to the other time out.
 	case w.isLinkShared:
 		w.slowLinkUntil = now.Add(min(w.slowLinkUntil.Sub(now), catchUpDuration))
 	default:

@@ -13,12 +13,14 @@ and a relay for how long it has held the stream. Only a relay that held it befor
 
 With both disks restored from a copy and a viewer polling the restarted edge, the first new MSN was 8 below the last old one on ea79850, and is now above it.
 
-**Not fixable: the loss of all history.** If no disk and no node knows the stream, the first MSN can depend only on the clock and the new encoder. An earlier broadcast that was pushed fast enough
-has passed any such value. Counting every stream in milliseconds would cover all but that case, but was tried, and stalls GStreamer at a switch ([lease](lease.md#the-first-msn)). It takes the loss of every disk.
+**Open: the loss of all history.** If no disk and no node knows the stream, the first MSN can depend only on the clock and the new encoder. No such value exceeds every broadcast that was pushed faster than real time.
+The other triggers are a trade-off: short segments followed by long ones, and numbers that an earlier restart of the whole cluster has moved ahead of the clock. Counting every stream in milliseconds
+would cover them, but was tried, and stalls GStreamer at a switch ([lease](lease.md#the-first-msn)).
 
-**Not covered.** A replaced writer's spool confirms a disk that has also missed the takeover, if the other origin, the other publisher and every relay are lost.
+**Open: a replaced writer's spool.** It confirms an origin's disk that has missed the takeover too. The numbers then fall if the whole cluster restarts without the other origin, although that origin's disk has them.
+Letting no spool confirm would fix it, and make the numbers jump after every restart of a whole cluster. That was not tried, for lack of time.
 
 **Cost.** The numbers jump after a restart of the whole cluster in which the last writer does not claim first, even if the disks were current. They are then ahead of the clock, so a later loss of all history makes them fall.
 
 **Tests.** `TestNumbersRiseAboveWhatAnOutdatedDiskHasMissed` in `internal/replication/writer`; `TestOutdatedDisksDoNotConfirmEachOther` and `TestOnlyARelayThatHeldTheStreamBeforeBothRestartsConfirmsADisk` in
-`internal/replication/replica`. `TestNumbersRiseAfterTheLossOfAllHistory` is the expected failure for the rest.
+`internal/replication/replica`. `TestNumbersRiseAfterTheLossOfAllHistory` and `TestReplacedWritersSpoolConfirmsNoOutdatedDisk` are the expected failures for the rest.

@@ -34,3 +34,16 @@ func TestNumbersRiseAfterTheLossOfAllHistory(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, "K4", violation)
 }
+
+func TestReplacedWritersSpoolConfirmsNoOutdatedDisk(t *testing.T) {
+	// The origin failed at MSN 100 and this publisher at 105. Another one then reached usedMSN on the origin that is down now.
+	const usedMSN = 150
+	head := replicationtest.SealSegment(epochA, 100)
+	response := replication.ClaimResponse{IsUnconfirmed: true, Heads: map[string]segment.Record{head.Rendition: head.Record}}
+	response.Inventory.AddEntry(head.Rendition, replication.DescribeSegment(head))
+	var violation error
+	if _, grant := newGrantedWriter(response, replicationtest.MemoryDisk{}, replicationtest.SealSegment(epochA, 105)); grant.MinimumMSN <= usedMSN {
+		violation = fmt.Errorf("the first MSN is %d, expected more than %d", grant.MinimumMSN, usedMSN)
+	}
+	testutil.ExpectFailure(t, "K4", violation)
+}

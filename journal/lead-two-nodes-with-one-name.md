@@ -9,4 +9,6 @@ With real processes it appeared within 9 s, was gone 6 s after the second edge s
 
 **Cost.** About 50 bytes in each summary. The previous release ignores and drops the two fields, so the check begins once the nodes above are upgraded. The cluster only reports the condition.
 
+**Upgrade.** The [live upgrade](n137-dead-edge-of-a-changed-zone.md) from ea79850 was repeated with this change, with the same result.
+
 **Test.** `TestTwoProcessesWithOneNameAreAProblem` in `internal/status`.

@@ -17,6 +17,11 @@ sub vcl_backend_fetch { set bereq.http.Authorization = "Bearer CDN_TOKEN"; }
 sub vcl_backend_response {
     # The default grace period would serve playlists that are 10 s old.
     set beresp.grace = 0s;
+    # Shaka Player falls behind by the lifetime of a reload of parts, and Cache-Control cannot name less than 1 s.
+    if (bereq.url ~ "/parts\.m3u8\?.*_HLS_part=") {
+        set beresp.ttl = 0.2s;
+        set beresp.keep = 10s;
+    }
     # After an uncacheable error, Varnish would forward every request for the URL. keep retains the error for the requests that have waited for it.
     if (beresp.status >= 500) {
         set beresp.ttl = 0.1s;

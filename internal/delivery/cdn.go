@@ -158,6 +158,9 @@ func (h *Handler) serveSharedMediaPlaylist(request *transport.Request, t *target
 		if now.Before(deadline) {
 			return transport.Result{Wait: reload.changed, Deadline: deadline}
 		}
+	} else if reload.hasPart && prepared.parts != nil {
+		// Shaka Player reloads once per PART-TARGET, which exceeds a part's duration. It falls behind by as much as this lifetime.
+		lifetime = time.Second
 	} else if reload.msn > 0 {
 		lifetime = 6 * prepared.targetDuration
 	}

@@ -53,3 +53,11 @@ func TestCacheSharesErrorsThatDependOnlyOnTheURL(t *testing.T) {
 		requireHeader(t, f.start(cdnJoinPath, cacheRequest).finish(http.StatusServiceUnavailable), "Cache-Control", "no-store")
 	}
 }
+
+func TestSharedReloadOfAPartExpiresAfterOneSecond(t *testing.T) {
+	f := newPartFixture(t)
+	f.enableCDN()
+	for query, lifetime := range map[string]time.Duration{"_HLS_msn=110&_HLS_part=0": time.Second, "_HLS_msn=110": 6 * time.Second} {
+		requireHeader(t, f.start("/cdn/final/low/parts.m3u8?"+query, cacheRequest).finish(http.StatusOK), "Cache-Control", formatSharedLifetime(lifetime))
+	}
+}

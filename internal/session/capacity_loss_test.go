@@ -1,6 +1,7 @@
 package session
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -19,7 +20,21 @@ func TestSuddenLossOfMostCapacityStallsNobody(t *testing.T) {
 			e.runFor(e.nextSegmentAt.Sub(e.now))
 			limitEdge(e, 100)
 			e.runFor(15 * time.Second)
-			testutil.ExpectFailure(t, "K18", e.checkPromise(0))
+			expectOnlyStalls(t, e, "K18")
 		})
+	}
+}
+
+// expectOnlyStalls marks stalls as the open bug bugID, and requires the rest of checkPromise.
+func expectOnlyStalls(t *testing.T, e *simulatedEdge, bugID string) {
+	t.Helper()
+	var violation error
+	if count := countViewers(e.viewers, hasStalled); count > 0 {
+		violation = fmt.Errorf("expected no stall, got %d", count)
+	}
+	testutil.ExpectFailure(t, bugID, violation)
+	lostSessionCount := countViewers(e.viewers, func(v *simulatedViewer) bool { return v.session != nil && v.session.hasExpired })
+	if usedShare := e.computeUsedShare(); lostSessionCount > 0 || usedShare > 1 {
+		t.Errorf("expected no lost session and a used share of at most 1, got %d and %.2f", lostSessionCount, usedShare)
 	}
 }

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 func TestOverloadOfAProxyStallsNobody(t *testing.T) {
@@ -52,12 +50,12 @@ func TestOverloadOfASmallProxyStallsNoPlayerThatPolls(t *testing.T) {
 	bottlenecks["Link"](e, 30)
 	e.hasProxy = true
 	e.addViewers(viewerGroup{count: 90, joinRate: 1, arePolling: true})
-	e.runFor(110 * time.Second)
-	var violation error
-	if count := countViewers(e.viewers, hasStalled); count > 0 {
-		violation = fmt.Errorf("expected no stall, got %d", count)
+	for range 110 {
+		if e.runFor(time.Second); e.computeUsedShare() > 1.5 {
+			t.Fatalf("expected a demand of at most 1.5 times the capacity, got %.2f", e.computeUsedShare())
+		}
 	}
-	testutil.ExpectFailure(t, "K17", violation)
+	expectOnlyStalls(t, e, "K17")
 }
 
 func TestProxyWithRoomAdmitsEveryViewerWhoRetries(t *testing.T) {

@@ -58,7 +58,7 @@ func runCapacityLoss(t *testing.T, path *network.Path, bottleneck bottleneck) {
 	result, sessions := m.summarize(), m.listSessions()
 	slices.SortFunc(sessions, func(a, b report.Session) int { return a.JoinTime.Compare(b.JoinTime) })
 	var keptBitsPerSecond float64
-	var affectedCount int
+	var affectedCount, sparedCount int
 	var imprecision error
 	var oldestAffected time.Time
 	for _, session := range sessions {
@@ -70,6 +70,7 @@ func runCapacityLoss(t *testing.T, path *network.Path, bottleneck bottleneck) {
 				oldestAffected = session.JoinTime
 			}
 		} else if affectedCount > 0 && session.Bandwidth > 800_000 && session.JoinTime.Sub(oldestAffected) > time.Second {
+			sparedCount++
 			imprecision = fmt.Errorf("viewer %d was spared, but joined %v after one that was not", session.Index, session.JoinTime.Sub(oldestAffected))
 		}
 	}
@@ -83,16 +84,16 @@ func runCapacityLoss(t *testing.T, path *network.Path, bottleneck bottleneck) {
 		keptCount := int(keptBitsPerSecond / referenceBitsPerSecond)
 		usedPercent := 100 * keptCount / m.remeasureCapacity(keptCount, bottleneck)
 		t.Logf("result: %d%% of the remaining capacity used", usedPercent)
-		if hasKeptEnough = usedPercent >= 55; usedPercent < 65 {
+		if hasKeptEnough = usedPercent >= 62; usedPercent < 65 {
 			imprecision = errors.Join(imprecision, fmt.Errorf("expected 65%% of the remaining capacity in use, got %d%%", usedPercent))
 		}
 	}
-	if bottleneck.edge.CPUShare > 0 && len(path.Edges) > 1 {
+	if bottleneck.edge.CPUShare > 0 && len(path.Edges) > 1 && sparedCount <= len(sessions)/50 {
 		testutil.ExpectIntermittentFailure(t, "N167", imprecision)
 	} else if imprecision != nil {
 		t.Error(imprecision)
 	}
 	if result.stalled+result.failed > 0 || affectedCount == 0 || !hasKeptEnough || len(path.Edges) > 1 && result.steppedDown > 0 {
-		t.Error("expected some viewers to move or else step down, half of the demand (55% of the remaining CPU) to stay, and no stall or failure")
+		t.Error("expected some viewers to move or else step down, half of the demand (62% of the remaining CPU) to stay, and no stall or failure")
 	}
 }

@@ -114,8 +114,11 @@ func TestEdgeLimitsNobodyForTheirOwnSlowLines(t *testing.T) {
 				time.Sleep(25 * time.Second)
 				progress := load.Progress()
 				t.Logf("result: %d refusals, %d held switches, %d step-downs", progress.Refusals, progress.SwitchesRefused, progress.StepDowns)
+				if progress.Joins < int64(audience.Viewers/2) {
+					t.Errorf("expected most viewers to start, got %d", progress.Joins)
+				}
 				sessions := load.ListSessions()
-				if len(sessions) != audience.Viewers || slices.ContainsFunc(sessions, func(session report.Session) bool { return session.Edge == "" }) {
+				if len(sessions) != audience.Viewers || slices.ContainsFunc(sessions, func(session report.Session) bool { return session.Server == "" }) {
 					t.Error("expected every viewer to be admitted")
 				}
 				// A slower line can need over 25 s for the handshake, two playlists and a segment of 9 Mbit.

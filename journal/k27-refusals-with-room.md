@@ -6,7 +6,7 @@
   in [routing-by-zone](routing-by-zone.md). `TestSimulatedSurgeFillsEachZoneBeforeTheNext` in `internal/routing` shows it.
 - 300 viewers on lines of 5 Mbit/s who join at 250 a second can outrun the [evidence of room](k17-surge-behind-proxy.md). Two runs had 13 and 18 refusals. The long test `TestEdgeLimitsNobodyForTheirOwnSlowLines` shows it.
   That test is not restored: it excuses refusals of up to a tenth of the viewers, each once. It requires that all are admitted, and that 90% of those on lines of 1 Mbit/s or more start.
-  Its original 90% of all viewers was wrong for the slowest lines: 47 of 300 had no segment after 25 s, all admitted and on lines of at most 1.01 Mbit/s.
+  Its original 90% of all viewers was wrong for the slowest lines: 47 of 300 had no segment after 25 s, in a run without a refusal, all on lines of at most 1.01 Mbit/s.
 - Behind a proxy, a cold edge with room at first refuses 500 to 1,100 of a surge of 1,000 to 1,300. The three proxy cases of `TestColdEdgeWithRoomRefusesNobody` in `internal/session` show it.
 
 **No fix is possible for the surges.** Until viewers have loaded it, a narrow path gives the edge the same measurements as a wide one. Whatever admits the whole surge on the wide path therefore stalls viewers on the narrow one,

@@ -9,4 +9,4 @@
 
 **Open.** With half of the CPU gone, 4 of 400 viewers stayed in place of older ones, and 64% of the remaining capacity stayed in use instead of 65%. The probable cause is the rule that moves every viewer
 who lacks two segments, which prevents stalls. The edge also expects moved viewers to keep asking it for playlists, which
-most players do, and so keeps fewer than it could if they do not. `TestLateEdgeMovesNoMoreViewersThanNecessary` in `internal/session` shows that, with 60%. The CPU's case of the long test is marked as failing now and then, for the order and for a share of 55 to 65% only.
+most players do, and so keeps fewer than it could if they do not. `TestLateEdgeMovesNoMoreViewersThanNecessary` in `internal/session` shows that, with 60%. The CPU's case of the long test is marked as failing now and then, only for the order of up to 2% of the viewers and for a share of 62 to 65%.

@@ -9,5 +9,5 @@ With its CPU, sometimes. `TestViewersLeaveASlowEdgeDuringASurge` ran on 4 cores 
 | 75% of the CPU | 205; 0; 0. Release ea79850, in turn with the last two: 0.9; 135 |
 | The same beside busy edges | 41 |
 
-The runs with 205 and 135 s also broke P3 and P5, respectively, and the one with 41 s exceeded twice the healthy delay. The test fails for those, because its marker excuses only stalls.
-They were not traced. The other nine edges share one core, so a busy machine can overload them too.
+The runs with 205 and 135 s also broke P5, and the first P3, and the one with 41 s exceeded twice the healthy delay. The test fails for those, because its marker excuses only stalls.
+The broken promises are [N182](n182-slow-edge-exceeds-six-seconds.md). The path emulator was late for 4 to 10% of its bursts in the runs of the CPU that reported it, so their figures are upper bounds.

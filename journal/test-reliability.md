@@ -95,7 +95,7 @@ The load average was 12 to 22, so the cores were shared but not saturated. A few
 | `TestEdgeLimitsNobodyForTheirOwnSlowLines` | Replaced, because no 90% of the slowest lines can start in time. K27 excuses a tenth of refusals |
 | Timeouts of joins on a full CPU, and 1,000 joins a second over HTTPS | Checked again, and marked as [K20](k20-joins-time-out.md) |
 | Other edges 60% instead of 80% full | Restored as `BusyCPU`. It passed with a loss of 50%, and failed with 75% ([W3](row-w03-edge-loses-most-capacity.md)) |
-| 12 edges instead of 8 | Restored with the slow edges on one machine, and [fixed](k18-lost-capacity.md#one-slow-machine-in-a-small-network) |
+| 12 edges instead of 8 | Restored. [Fixed](k18-lost-capacity.md#one-slow-machine-in-a-small-network) for slow edges on one machine, and marked as K18 for three machines |
 | Refusals in the last 0.1% | Checked again, and marked as K27 |
 | `TestLostCapacityAffectsOnlyTheNewestViewers` | The link's case is fixed. The CPU's is marked as [N167](n167-order-of-moves.md) |
 | The admission simulation with more seeds | With `SEGRELAY_SEED_FACTOR=4`, over 500 runs broke no promise outside the expected failures |

@@ -38,3 +38,21 @@ func expectOnlyStalls(t *testing.T, e *simulatedEdge, bugID string) {
 		t.Errorf("expected no lost session and a used share of at most 1, got %d and %.2f", lostSessionCount, usedShare)
 	}
 }
+
+// Ingest has a fixed cost, so an edge that loses 75% of a small CPU has a tenth of it left for its viewers.
+func TestSuddenLossOfMostCPULeavesNobodySixSecondsBehind(t *testing.T) {
+	e := newSimulatedEdge(0, admission.Limits{IsMeasured: true, ReserveRatio: 0.05})
+	e.limitCPU(400)
+	e.addViewers(viewerGroup{count: 280, joinRate: 50, canMove: true})
+	e.runFor(10 * time.Second)
+	e.runFor(e.nextSegmentAt.Sub(e.now))
+	requirePromise(t, e, minUsedShare)
+	promisedMSN := e.newestMSN + 1
+	e.limitCPU(40)
+	e.runFor(6 * time.Second)
+	var violation error
+	if count := countViewers(e.viewers, func(v *simulatedViewer) bool { return v.remainingBytes > 0 && v.nextMSN <= promisedMSN }); count > 0 {
+		violation = fmt.Errorf("expected every viewer to have the segment after 6 s, got %d without it", count)
+	}
+	testutil.ExpectFailure(t, "N182", violation)
+}

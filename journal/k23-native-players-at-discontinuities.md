@@ -4,7 +4,8 @@
 
 ## GStreamer with fMP4: open
 
-It freezes when a pushing encoder restarts its timestamps: 14.9 s of 16 s. ffmpeg with separate audio did not freeze in the one run of that case.
+It freezes when a pushing encoder restarts its timestamps: 14.9 s of 16 s. The test also requires that it resumes.
+ffmpeg with separate audio froze for at most 2.4 s at a restart with MPEG-TS or fMP4, and resumed after an outage of 30 s. `TestPlayersContinueAfterEncoderInterruption` now includes it in those cases (long mode).
 
 **Cause,** in a revision of `hlsdemux2` and `adaptivedemux2` whose version was not compared with the tested 1.22.0. `gst_hlsdemux_handle_internal_time` computes a new `presentation_offset` at the discontinuity. Only
 `gst_adaptive_demux2_stream_prepare_segment` applies it, and `compute_segment` asks for that only when a stream starts or restarts. The frames keep the old offset.

@@ -17,6 +17,7 @@
 | List only the backup while it is in use, so that it is never banned | Rejected by reading. A viewer who alone cannot reach the backup would have no way back, which takes only one failure |
 
 **Tests.** `TestSteeringOfAScriptListsNoFailedBackup` in `internal/delivery`, and `TestDefaultPlayersSurviveCrashesOfTheirEdgesInTurn` in `test/players` (long mode).
+`TestDefaultShakaReturnsToABackupThatFailedBefore` shows the open case, and is expected to fail.
 
 ## A silent edge: no answer of a server avoids it
 
@@ -32,4 +33,4 @@ The player froze for 7.1 s in the test. Its reload is in progress at the silent 
 
 A start 13 s behind the live edge would hide the freeze, but the newest segment would still be over 6 s late, and every viewer would pay that latency.
 
-**Test.** `TestDefaultShakaLeavesASilentEdgeInTime` in `test/players`, expected to fail.
+**Test.** `TestDefaultShakaLeavesASilentEdgeInTime` in `test/players`, expected to fail. It requires that playback resumes within 12 s.

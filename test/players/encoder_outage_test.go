@@ -22,7 +22,7 @@ const (
 func TestPlayersContinueAfterEncoderInterruption(t *testing.T) {
 	t.Parallel()
 	// docs/players.md gives the defects of the players that a case omits.
-	withoutGStreamer, onlyNative := []player{chromiumNative, ffmpeg}, []player{chromiumNative}
+	withoutGStreamer := []player{chromiumNative, ffmpeg}
 	withMPV := append(slices.Clone(singleHostPlayers), mpv)
 	for name, testCase := range map[string]struct {
 		format streamFormat
@@ -36,13 +36,13 @@ func TestPlayersContinueAfterEncoderInterruption(t *testing.T) {
 		"restart after crash":            {streamFormat{}, syscall.SIGKILL, 0, withMPV, true},
 		"restart fMP4":                   {streamFormat{isFragmentedMP4: true}, syscall.SIGTERM, 0, withoutGStreamer, true},
 		"restart fMP4 with clock":        {streamFormat{isFragmentedMP4: true, hasClockTimestamps: true}, syscall.SIGTERM, 0, singleHostPlayers, true},
-		"restart audio group":            {streamFormat{hasSeparateAudio: true}, syscall.SIGKILL, 0, onlyNative, true},
+		"restart audio group":            {streamFormat{hasSeparateAudio: true}, syscall.SIGKILL, 0, withoutGStreamer, true},
 		"restart audio group with clock": {streamFormat{hasSeparateAudio: true, hasClockTimestamps: true}, syscall.SIGKILL, 0, singleHostPlayers, true},
 		"outage":                         {streamFormat{}, syscall.SIGKILL, outageDuration, singleHostPlayers, false},
 		"outage of 60 s":                 {streamFormat{}, syscall.SIGKILL, 2 * outageDuration, withMPV, true},
 		"outage after ENDLIST":           {streamFormat{}, syscall.SIGTERM, outageDuration, withMPV, true},
 		"outage fMP4":                    {streamFormat{isFragmentedMP4: true}, syscall.SIGTERM, outageDuration, withoutGStreamer, true},
-		"outage audio group":             {streamFormat{isFragmentedMP4: true, hasSeparateAudio: true}, syscall.SIGKILL, outageDuration, onlyNative, true},
+		"outage audio group":             {streamFormat{isFragmentedMP4: true, hasSeparateAudio: true}, syscall.SIGKILL, outageDuration, withoutGStreamer, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if testCase.isLong {

@@ -6,7 +6,11 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
+
+// maxShakaTimeoutFreeze covers Shaka Player's default timeout of 10 s and the delay of its retry.
+const maxShakaTimeoutFreeze = 12 * time.Second
 
 // Without a watchdog, the paused edge stays silent like a lost machine that has no neighbor.
 func TestDefaultShakaLeavesASilentEdgeInTime(t *testing.T) {
@@ -16,6 +20,29 @@ func TestDefaultShakaLeavesASilentEdgeInTime(t *testing.T) {
 	waitUntilPlaying(t, viewers)
 	faultTime := injectFault(t, pauseFault, live.home, viewers)
 	testutil.ExpectFailure(t, "K24", viewers[0].checkPlayback(faultTime, time.Now(), computeMaxFreeze(promisedDelay)))
+	waitUntilPlaying(t, viewers)
+	requirePlayback(t, viewers[0], faultTime, maxShakaTimeoutFreeze)
+}
+
+// Shaka Player bans the backup for 60 s after an error there, and then has only its default pathway, the failed home edge.
+func TestDefaultShakaReturnsToABackupThatFailedBefore(t *testing.T) {
+	runInParallel(t)
+	live := startBroadcast(t, broadcastOptions{})
+	viewers := startViewers(t, live.getJoinURL(), defaultShaka)
+	waitUntilPlaying(t, viewers)
+	// A short hang moves the player by steering, without an error that would ban the home edge too.
+	testutil.Must(t, live.home.Pause())
+	time.Sleep(4 * time.Second)
+	testutil.Must(t, live.home.Resume())
+	waitUntilPlaying(t, viewers)
+	markEvent(viewers, "restart the backup")
+	live.backup.Kill()
+	time.Sleep(2 * time.Second)
+	cluster.Restart(t, live.backup.Process)
+	waitUntilPlaying(t, viewers)
+	faultTime := injectFault(t, killFault, live.home, viewers)
+	// Steering may have returned the player before the backup's restart.
+	testutil.ExpectIntermittentFailure(t, "K24", viewers[0].checkPlayback(faultTime, time.Now(), computeMaxFreeze(promisedDelay)))
 }
 
 func TestGStreamerContinuesWhenPushedTimestampsRestart(t *testing.T) {
@@ -29,4 +56,5 @@ func TestGStreamerContinuesWhenPushedTimestampsRestart(t *testing.T) {
 	live.startEncoder(t)
 	time.Sleep(recoveryDuration + steadyDuration)
 	testutil.ExpectFailure(t, "K23", viewers[0].checkPlayback(stopTime, time.Now(), promisedDelay))
+	waitUntilPlaying(t, viewers) // The freeze ends when the timestamps pass their old value.
 }

@@ -1,12 +1,9 @@
 package delivery
 
 import (
-	"cmp"
 	"slices"
-	"strconv"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -29,42 +26,17 @@ func (h *Handler) refuseVariant(request *transport.Request, t *target, cause rea
 }
 
 // findLowerVariant returns the rendition of multivariant, which may be nil, with the highest BANDWIDTH below that of
-// rendition and the same kinds of tracks, or "".
+// rendition and the same kinds of tracks, codecs and language, or "".
 func findLowerVariant(multivariant *segment.Multivariant, rendition string) (lower string) {
 	variants := listVariants(multivariant)
 	// A rendition may be listed once for each audio group. Its lowest entry keeps redirects from forming a cycle.
 	index := slices.IndexFunc(variants, func(listed variant) bool { return listed.rendition == rendition })
 	for _, candidate := range variants[:max(index, 0)] {
-		if candidate.hasTracksOf(variants[index]) {
+		refused := variants[index]
+		hasOtherContent := candidate.alternate != nil && refused.alternate != nil && !candidate.alternate.isEncodingOf(*refused.alternate)
+		if candidate.hasTracksOf(refused) && !candidate.codecs.ConflictsWith(refused.codecs) && !hasOtherContent {
 			lower = candidate.rendition
 		}
 	}
 	return lower
-}
-
-// variant is an EXT-X-STREAM-INF entry.
-type variant struct {
-	rendition     string
-	bandwidth     int
-	video         playlist.VideoPresence
-	hasAudioGroup bool
-}
-
-func (v variant) hasTracksOf(other variant) bool {
-	return v.video == other.video && v.hasAudioGroup == other.hasAudioGroup
-}
-
-// listVariants returns the variants of multivariant, which may be nil, by ascending bandwidth.
-func listVariants(multivariant *segment.Multivariant) (variants []variant) {
-	if multivariant == nil {
-		return nil
-	}
-	for _, entry := range multivariant.Entries {
-		if attributes, err := playlist.ParseAttributes(entry.Attributes); err == nil && entry.Tag == playlist.TagStreamInf {
-			bandwidth, _ := strconv.Atoi(attributes.Get("BANDWIDTH")) // A missing value is 0.
-			variants = append(variants, variant{entry.Rendition, bandwidth, attributes.GetVideoPresence(), attributes.Has("AUDIO")})
-		}
-	}
-	slices.SortStableFunc(variants, func(a, b variant) int { return cmp.Compare(a.bandwidth, b.bandwidth) })
-	return variants
 }

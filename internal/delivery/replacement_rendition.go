@@ -1,10 +1,11 @@
 package delivery
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/segrelay/segrelay/internal/cache"
-	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -62,45 +63,85 @@ func joinWindows(stopped, replacement *cache.Window) *cache.Window {
 	return &cache.Window{Segments: segments, Ended: replacement.Ended}
 }
 
-// listReplacementVariants returns the listed variants with the same kinds of tracks as that of last: first those that need no more
-// bandwidth, from the highest, and then the others, from the lowest.
-func (o *streamOffer) listReplacementVariants(last *segment.Segment) (names []string) {
-	declared := listVariants(last.GetDeclaration())
-	index := slices.IndexFunc(declared, func(listed variant) bool { return listed.rendition == last.Rendition })
-	if index < 0 {
-		return nil
-	}
-	for _, candidate := range listVariants(o.multivariant) {
-		switch {
-		case !o.canContinue(candidate.rendition, last) || !candidate.hasTracksOf(declared[index]):
-		case candidate.bandwidth <= declared[index].bandwidth:
-			names = slices.Insert(names, 0, candidate.rendition)
-		default:
-			names = append(names, candidate.rendition)
-		}
-	}
-	return names
+// replacementCandidate is a listed rendition with the content of one that has stopped.
+type replacementCandidate struct {
+	rendition string
+	// isVariant is true if both are variants, so that a player can switch between them by itself.
+	isVariant bool
+	// hasOtherCodecs rules out a redirect, after which the player would keep its decoders.
+	hasOtherCodecs bool
 }
 
-// listReplacementAlternates returns the listed EXT-X-MEDIA renditions with the type and language of that of last.
-func (o *streamOffer) listReplacementAlternates(last *segment.Segment) (names []string) {
+// listReplacements returns the candidates for the rendition of last, from the best. One may be listed more than once.
+func (o *streamOffer) listReplacements(last *segment.Segment) []replacementCandidate {
+	alternates, variants := o.listReplacementAlternates(last), listVariants(o.multivariant)
+	stopped := findVariant(listVariants(last.GetDeclaration()), last.Rendition)
+	if stopped == nil {
+		return alternates
+	}
+	variants = slices.DeleteFunc(variants, func(listed variant) bool {
+		return !o.canContinue(listed.rendition, last) || !listed.hasTracksOf(*stopped)
+	})
+	slices.SortStableFunc(variants, func(a, b variant) int {
+		return cmp.Compare(computeBandwidthDistance(stopped.bandwidth, a.bandwidth), computeBandwidthDistance(stopped.bandwidth, b.bandwidth))
+	})
+	var candidates []replacementCandidate
+	for _, listed := range variants {
+		if listed.alternate == nil || stopped.alternate == nil { // Otherwise the attributes of EXT-X-MEDIA decide.
+			candidates = append(candidates, replacementCandidate{listed.rendition, true, listed.codecs.ConflictsWith(stopped.codecs)})
+		}
+	}
+	if stopped.alternate == nil {
+		return append(candidates, alternates...)
+	}
+	for index := range alternates {
+		alternates[index].isVariant = findVariant(variants, alternates[index].rendition) != nil
+	}
+	return append(alternates, candidates...)
+}
+
+// computeBandwidthDistance returns the logarithm of the ratio of two BANDWIDTH values. An increase counts twice, because it may
+// exceed the viewer's link.
+func computeBandwidthDistance(stopped, replacement int) float64 {
+	increase := math.Log(float64(max(replacement, 1)) / float64(max(stopped, 1)))
+	return max(2*increase, -increase)
+}
+
+// listReplacementAlternates returns the listed EXT-X-MEDIA renditions with the type and language of that of last, from the most similar.
+func (o *streamOffer) listReplacementAlternates(last *segment.Segment) (candidates []replacementCandidate) {
 	declaration := last.GetDeclaration()
-	if declaration == nil || o.multivariant == nil {
+	stopped := findAlternate(listAlternates(declaration), last.Rendition)
+	if stopped == nil {
 		return nil
 	}
-	describeContent := func(entry segment.MultivariantEntry) [2]string {
-		attributes, _ := playlist.ParseAttributes(entry.Attributes) // The publisher has validated the attributes.
-		return [2]string{attributes.Get("TYPE"), attributes.Get("LANGUAGE")}
+	alternates := slices.DeleteFunc(listAlternates(o.multivariant), func(listed alternate) bool {
+		return !o.canContinue(listed.rendition, last) || !listed.hasLanguageOf(*stopped) || declaration.HasRendition(listed.rendition) && !listed.isEncodingOf(*stopped)
+	})
+	slices.SortStableFunc(alternates, func(a, b alternate) int {
+		return cmp.Compare(computeSimilarity(b, *stopped), computeSimilarity(a, *stopped))
+	})
+	for _, listed := range alternates {
+		candidates = append(candidates, replacementCandidate{listed.rendition, false, listed.codecs.ConflictsWith(stopped.codecs)})
 	}
-	for _, declared := range declaration.Entries {
-		if declared.Rendition != last.Rendition || declared.Tag != playlist.TagMedia {
-			continue
-		}
-		for _, candidate := range o.multivariant.Entries {
-			if o.canContinue(candidate.Rendition, last) && describeContent(candidate) == describeContent(declared) {
-				names = append(names, candidate.Rendition)
-			}
+	return candidates
+}
+
+// computeSimilarity returns one bit for each attribute that a and b share. Those that identify the content are the most significant.
+func computeSimilarity(a, b alternate) (similarity int) {
+	for _, isEqual := range []bool{a.hasRoleOf(b), a.name == b.name, a.groupID == b.groupID, a.channels == b.channels} {
+		if similarity *= 2; isEqual {
+			similarity++
 		}
 	}
-	return names
+	return similarity
+}
+
+// findRedirectTarget returns the first of candidates that a player of stopped can continue with, or nil.
+func (o *streamOffer) findRedirectTarget(candidates []replacementCandidate, stopped *cache.Window) *cache.Rendition {
+	for _, candidate := range candidates {
+		if !candidate.hasOtherCodecs && continuesNumbers(o.windows[candidate.rendition], stopped) {
+			return o.stream.Renditions[candidate.rendition]
+		}
+	}
+	return nil
 }

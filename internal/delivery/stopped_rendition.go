@@ -36,16 +36,16 @@ func (h *Handler) divertFromGaps(request *transport.Request, t *target, renditio
 	if !isWithdrawn && offer.listsRendition(t.rendition) {
 		return transport.Result{}, false // No alternative has fewer gaps.
 	}
-	variants := offer.listReplacementVariants(last)
-	canSwitch := !isSingleVariantPlayer(recipient) && slices.ContainsFunc(variants, declaration.HasRendition)
-	candidates := variants
-	if isWithdrawn && len(variants) == 0 {
-		candidates = offer.listReplacementAlternates(last)
+	candidates := slices.DeleteFunc(offer.listReplacements(last), func(candidate replacementCandidate) bool { return !isWithdrawn && !candidate.isVariant })
+	canSwitch := !isSingleVariantPlayer(recipient) && slices.ContainsFunc(candidates, func(candidate replacementCandidate) bool {
+		return candidate.isVariant && declaration.HasRendition(candidate.rendition)
+	})
+	if !canSwitch { // The player may wait for the rendition's return if only other codecs remain.
+		candidates = slices.DeleteFunc(candidates, func(candidate replacementCandidate) bool { return candidate.hasOtherCodecs })
 	}
-	index := slices.IndexFunc(candidates, func(name string) bool { return continuesNumbers(offer.windows[name], window) })
-	switch {
-	case !canSwitch && index >= 0:
-		return h.redirectToReplacement(request, t, rendition, offer.stream.Renditions[candidates[index]], now)
+	switch replacement := offer.findRedirectTarget(candidates, window); {
+	case !canSwitch && replacement != nil:
+		return h.redirectToReplacement(request, t, rendition, replacement, now)
 	case len(candidates) == 0 && (!isWithdrawn || window.Ended || offer.mayResume(last)):
 		return transport.Result{}, false
 	case len(candidates) == 0 && h.isLoadingLadder(offer):
@@ -59,13 +59,16 @@ func (h *Handler) divertFromGaps(request *transport.Request, t *target, renditio
 // followRename is divertFromGaps for a rendition for which isSuperseded is true. It redirects only if every candidate has a new name.
 func (h *Handler) followRename(request *transport.Request, t *target, rendition *cache.Rendition, window *cache.Window, now time.Time) (transport.Result, bool) {
 	offer := h.inspectRenditions(h.options.Store.Stream(t.stream), getToleratedGapLevel(request), now)
-	candidates := slices.Concat(offer.listReplacementVariants(window.Last()), offer.listReplacementAlternates(window.Last()))
-	index := slices.IndexFunc(candidates, func(name string) bool { return continuesNumbers(offer.windows[name], window) })
+	candidates := offer.listReplacements(window.Last())
+	replacement := offer.findRedirectTarget(candidates, window)
+	hasOldName := func(candidate replacementCandidate) bool {
+		return window.Last().GetDeclaration().HasRendition(candidate.rendition)
+	}
 	// A player may remember the redirect, so it must not lead to the second best only because the best is a moment later.
-	if index < 0 || h.isLoadingLadder(offer) || slices.ContainsFunc(candidates, window.Last().GetDeclaration().HasRendition) {
+	if replacement == nil || h.isLoadingLadder(offer) || slices.ContainsFunc(candidates, hasOldName) {
 		return transport.Result{}, false
 	}
-	return h.redirectToReplacement(request, t, rendition, offer.stream.Renditions[candidates[index]], now)
+	return h.redirectToReplacement(request, t, rendition, replacement, now)
 }
 
 // isSingleVariantPlayer is true for the players that do not change the variant after an error.
@@ -93,6 +96,9 @@ func (h *Handler) redirectToReplacement(request *transport.Request, t *target, s
 		return h.refuse(request, reasonRenditionStopped, now), true
 	}
 	h.metrics.refusals[reasonRenditionStopped].Inc()
+	if t.session != nil {
+		t.session.RecordReplacement(stopped.Name, replacement.Name)
+	}
 	redirected := *request
 	if t.fileName == playlist.PartPlaylistName && identifyRecipient(request) == scriptPlayer {
 		redirected.Query += "&" + replacementParameter + "=1"

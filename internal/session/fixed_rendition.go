@@ -12,10 +12,20 @@ const maxOpenedCount = 64
 // SetFixedRendition records that the session's player ends playback if a reload is refused.
 func (s *Session) SetFixedRendition() { s.hasFixedRendition.Store(true) }
 
-// recordOpenedRendition takes an admitted request for the playlist of media.
-func (s *Session) recordOpenedRendition(media *Media) {
-	if s.hasFixedRendition.Load() && len(s.openedRenditions) < maxOpenedCount && !slices.Contains(s.openedRenditions, media.Rendition) {
-		s.openedRenditions = append(s.openedRenditions, media.Rendition)
+// RecordReplacement records a redirect from the playlist of the rendition stopped to that of replacement. If the first request
+// was a reload, so is the second.
+func (s *Session) RecordReplacement(stopped, replacement string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if slices.Contains(s.openedRenditions, stopped) {
+		s.recordOpenedRendition(replacement)
+	}
+}
+
+// recordOpenedRendition takes an admitted request for the playlist of rendition.
+func (s *Session) recordOpenedRendition(rendition string) {
+	if s.hasFixedRendition.Load() && len(s.openedRenditions) < maxOpenedCount && !slices.Contains(s.openedRenditions, rendition) {
+		s.openedRenditions = append(s.openedRenditions, rendition)
 	}
 }
 

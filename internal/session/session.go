@@ -89,7 +89,8 @@ func (s *Session) Release(now time.Time) {
 	}
 }
 
-// RequestPlaylist decides on a request for the media playlist whose newest segment is media. Call it once per request.
+// RequestPlaylist decides on a request for the media playlist whose newest segment is media. Call it once per request,
+// or again after it has refused the variant.
 func (s *Session) RequestPlaylist(media *Media, now time.Time) admission.Verdict {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -107,7 +108,7 @@ func (s *Session) RequestPlaylist(media *Media, now time.Time) admission.Verdict
 	}
 	switch {
 	case s.selectRendition(media, now):
-		s.recordOpenedRendition(media)
+		s.recordOpenedRendition(media.Rendition)
 		return admission.Admit
 	case s.claim.IsJoining && media.Demand.ByteRate <= media.MinDemand.ByteRate:
 		s.deactivate()

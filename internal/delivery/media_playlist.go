@@ -10,7 +10,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/segrelay/segrelay/internal/admission"
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/segment"
@@ -276,12 +275,8 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 		if result, isHandled := h.refuseSwitchAtArrival(request, t, media, now); isHandled {
 			return result
 		}
-		if verdict := t.session.RequestPlaylist(media, now); verdict == admission.RefuseFull {
-			return h.forwardOrRefuse(request, t, now)
-		} else if verdict == admission.RefuseSwitch {
-			return h.refuseVariant(request, t, reasonSwitchHeld, now)
-		} else if verdict == admission.StepDown {
-			return h.refuseVariant(request, t, reasonStepDown, now)
+		if result, isRefused := h.applyAdmission(request, t, media, now); isRefused {
+			return result
 		}
 		request.State = admitted
 	}

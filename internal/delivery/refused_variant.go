@@ -4,25 +4,51 @@ import (
 	"slices"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/admission"
 	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/session"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
+// applyAdmission returns true, and the answer to request, if admission refuses it. media describes the playlist's newest segment.
+func (h *Handler) applyAdmission(request *transport.Request, t *target, media *session.Media, now time.Time) (transport.Result, bool) {
+	verdict := t.session.RequestPlaylist(media, now)
+	if verdict == admission.RefuseSwitch || verdict == admission.StepDown {
+		cause := reasonSwitchHeld
+		if verdict == admission.StepDown {
+			cause = reasonStepDown
+		}
+		if result, isRefused := h.refuseVariant(request, t, cause, now); isRefused {
+			return result, true
+		}
+		// media.MinDemand is memoized for all players, and belongs to a variant that this one cannot play now.
+		lowest := *media
+		lowest.MinDemand = lowest.Demand
+		verdict = t.session.RequestPlaylist(&lowest, now)
+	}
+	if verdict != admission.Admit {
+		return h.forwardOrRefuse(request, t, now), true
+	}
+	return transport.Result{}, false
+}
+
 // refuseVariant answers the request for a variant's playlist that admission has refused for cause. Chromium's player
 // and GStreamer end playback on any error, so they are redirected to the next lower variant, where admission decides again.
-func (h *Handler) refuseVariant(request *transport.Request, t *target, cause reason, now time.Time) transport.Result {
-	if kind := identifyPlayer(request); kind == chromiumPlayer || kind == gstreamerPlayer {
-		offer := h.inspectRenditions(h.options.Store.Stream(t.stream), getToleratedGapLevel(request), now)
-		lower := findLowerVariant(offer.multivariant, t.rendition)
-		for lower != "" && !offer.listsRendition(lower) { // A variant with gaps would redirect the player back.
-			lower = findLowerVariant(offer.multivariant, lower)
-		}
-		if lower != "" {
-			h.metrics.refusals[cause].Inc()
-			return respond(newRedirect(appendQuery("../"+lower+"/"+t.fileName, request, nil)))
-		}
+// It returns false if the player has no lower variant to continue with.
+func (h *Handler) refuseVariant(request *transport.Request, t *target, cause reason, now time.Time) (transport.Result, bool) {
+	offer := h.inspectRenditions(h.options.Store.Stream(t.stream), getToleratedGapLevel(request), now)
+	lower := findLowerVariant(offer.multivariant, t.rendition)
+	for lower != "" && !offer.listsRendition(lower) { // A variant with gaps would send the player back.
+		lower = findLowerVariant(offer.multivariant, lower)
 	}
-	return h.refuse(request, cause, now)
+	if lower == "" {
+		return transport.Result{}, false
+	}
+	if kind := identifyPlayer(request); kind != chromiumPlayer && kind != gstreamerPlayer {
+		return h.refuse(request, cause, now), true
+	}
+	h.metrics.refusals[cause].Inc()
+	return respond(newRedirect(appendQuery("../"+lower+"/"+t.fileName, request, nil))), true
 }
 
 // findLowerVariant returns the rendition of multivariant, which may be nil, with the highest BANDWIDTH below that of

@@ -41,7 +41,7 @@ func (h *Handler) refuseSwitchAtArrival(request *transport.Request, t *target, m
 	} else if max(local, remote) != session.CoverageExceeded {
 		return transport.Result{}, false
 	}
-	return h.refuseVariant(request, t, reasonSwitchHeld, now), true
+	return h.refuseVariant(request, t, reasonSwitchHeld, now)
 }
 
 // fetchCoverage returns the coverage of requested on the edge with the given ID, or else a result that waits for it.

@@ -138,8 +138,24 @@ func TestNextPublisherKeepsTheTracksOfEachVariant(t *testing.T) {
 		if audioCounts[0] == audioCounts[1] {
 			expected = 5500 * time.Millisecond // Nothing after the grant is discarded.
 		}
-		if durations["video"] < expected || audioCounts[0] == 2 && durations["audio"] < expected {
+		if durations["video"] < expected || audioCounts[0] == 2 && audioCounts[1] > 0 && durations["audio"] < expected {
 			t.Errorf("audio counts %v: expected %s of video and default audio, got %v", audioCounts, expected, durations)
+		}
+	}
+}
+
+func TestNextPublisherAddsNoSilenceBesideAnAudioConnection(t *testing.T) {
+	for _, label := range []string{"", "video"} {
+		grant := sequencer.Grant{Epoch: segment.Epoch{Counter: 2}, Heads: map[string]segment.Record{}}
+		for range 2 {
+			recorder, video, audio := packagertest.NewRecorder(), newEncoder(0, 4*time.Second), newEncoder(0, 4*time.Second)
+			video.audioCount, audio.videoCount = 0, 0
+			writeFrames(video.generateFrames(recorder.AddSource(label, "video")), audio.generateFrames(recorder.AddSource("audio", "audio")))
+			recorder.ObserveGrant(grant, startTime.Add(video.duration))
+			expectRenditions(t, recorder, "audio video")
+			for name, parts := range recorder.Media {
+				grant.Heads[name] = segment.Record{Kind: segment.KindMedia, Init: parts[0].Init, Multivariant: recorder.Multivariant}
+			}
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/ac3"
@@ -43,7 +42,7 @@ func (p *Packager) ObserveGrant(grant sequencer.Grant, now time.Time) {
 
 func (p *Packager) conflictsWithLayout(inherited audioLayout) bool {
 	return slices.ContainsFunc(p.audioLayouts, func(own audioLayout) bool {
-		return own.hasSameVariant(inherited) && (own.isMultiplexed != inherited.isMultiplexed || own.format == nil && inherited.format != nil)
+		return own.hasSameVariant(inherited) && own.isMultiplexed != inherited.isMultiplexed
 	})
 }
 
@@ -55,11 +54,8 @@ func readAudioLayouts(heads map[string]segment.Record) (layouts []audioLayout) {
 		if !hasVideo || !head.Multivariant.HasRendition(name) {
 			continue
 		}
-		layout := audioLayout{variantName: name, isMultiplexed: audio != nil, format: audio}
-		if audioName := strings.TrimPrefix(name+"-audio", defaultVariantName+"-"); audio == nil && head.Multivariant.HasRendition(audioName) {
-			_, layout.format = readTracks(new(heads[audioName]))
-		}
-		layouts = append(layouts, layout)
+		// A separate audio rendition may come from another connection, so the variant's own gets no silence for it.
+		layouts = append(layouts, audioLayout{variantName: name, isMultiplexed: audio != nil, format: audio})
 	}
 	return layouts
 }

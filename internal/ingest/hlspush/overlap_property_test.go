@@ -253,3 +253,13 @@ func TestSegmentGetsTheUploadOfItsKeyThatDecryptsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartedPublisherHasTheFilesOfTheEncoderThatTookOver(t *testing.T) {
+	checkOverlaps(t, func(t *testing.T, settings overlap, random *rand.Rand) {
+		settings.firstStop = settings.secondStart + time.Duration(2+random.IntN(4))*time.Second
+		settings.restartAt, settings.secondStop = settings.firstStop+7*time.Second, settings.firstStop+13*time.Second
+		f := runOverlap(t, settings)
+		f.expectMatchingResources()
+		f.expectLastSegments("y", settings.secondStop-settings.secondStart, 4, settings.secondRenditions...)
+	})
+}

@@ -67,7 +67,7 @@ func (a *Adapter) findResource(kind string, paths []string, current *history, pe
 		if err != nil {
 			return nil, err
 		}
-		if !a.isStandby(current.path) && (own != stored || current.process.hasReturned || a.standby != nil) {
+		if !a.isStandby(current.path) && (own != stored || a.uploaded == nil || a.uploaded.lists(current.path)) {
 			a.files.selectVersion(stored, own)
 		}
 		stored = own

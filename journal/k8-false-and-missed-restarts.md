@@ -33,7 +33,6 @@ With ffmpeg behind nginx, four restarts of a single-file origin gave three disco
 **Cost.** One more request after each pause of an undated origin. A restart that neither bytes nor dates prove is noticed one segment later, and loses none.
 
 **Limits.** An undated encoder whose constant input repeats its bytes, and whose first two playlists the pull has missed, sends what a trailing backup origin sends. It is ignored for up to 30 segments.
-ffmpeg's single file has no numbers that survive the publisher, so a restarted publisher can repeat up to three of its segments.
 
 **Tests.** `TestOvertakenFirstUploadsAreNotARestart`, `TestDelayedAndRepeatedPartsAreNotARestart`, `TestRestartThatContinuesThePlaylistGetsADiscontinuity` and `TestPlaylistWithOneEntryGetsNoDiscontinuity` in `internal/ingest/hlspush`;
 `TestPullTellsRestartsFromOldCopies` in `internal/ingest/hlspull`.

@@ -47,16 +47,16 @@ func (p *Publisher) pullStream(name string, options hlspull.Options) {
 		return
 	}
 	defer input.Close()
-	options.PublishedMSNs = p.findPublishedMSNs(input.stream)
+	options.PublishedSources = p.findPublishedSources(input.stream)
 	hlspull.Run(p.connections, options, pullOutput{input})
 }
 
 // grantTimeout is how long a pull waits for a grant before it starts as the standby's.
 const grantTimeout = 3 * time.Second
 
-// findPublishedMSNs returns hlspull.Options.PublishedMSNs from the heads of a grant, which may be newer than the spool.
+// findPublishedSources returns hlspull.Options.PublishedSources from the heads of a grant, which may be newer than the spool.
 // It returns nil for a new stream and on the standby.
-func (p *Publisher) findPublishedMSNs(owner *stream) map[string]uint64 {
+func (p *Publisher) findPublishedSources(owner *stream) map[string]segment.Source {
 	if len(p.replicator.Status()[owner.name].Renditions) == 0 {
 		return nil
 	}
@@ -68,13 +68,13 @@ func (p *Publisher) findPublishedMSNs(owner *stream) map[string]uint64 {
 	}
 	owner.mu.Lock()
 	defer owner.mu.Unlock()
-	msns := map[string]uint64{}
+	sources := map[string]segment.Source{}
 	for path, name := range owner.uploads.TakeSnapshot().Names {
 		if head := grant.Heads[name]; head.Kind != segment.KindEnd && head.Source != (segment.Source{}) && head.GetMediaEpoch().GetPublisherID() == grant.Epoch.GetPublisherID() {
-			msns[path] = head.Source.Number
+			sources[path] = head.Source
 		}
 	}
-	return msns
+	return sources
 }
 
 // pullOutput implements hlspull.Output.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/ingest/hlspush"
 	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/wakeup"
 )
 
@@ -41,6 +42,8 @@ type follower struct {
 	// isOmitted is true while the multivariant playlist does not list this one.
 	isOmitted atomic.Bool
 	cursor    cursor
+	// published is the element of Options.PublishedSources while cursor.isResumed.
+	published segment.Source
 	// relayedURL is the URL, without directives, from which media came.
 	relayedURL string
 	// media is the last playlist that was relayed, and text its source, which first appeared at changedAt.
@@ -130,7 +133,7 @@ func (f *follower) relayPlaylist(ctx context.Context, fetched response, playlist
 		return err
 	}
 	ranges := listByteRanges(media)
-	if f.cursor.renumberEntries(media, ranges); playlistURL != f.relayedURL {
+	if f.renumberEntries(ctx, media, fetched.url, ranges); playlistURL != f.relayedURL {
 		if err := f.adoptSessionNames(ctx, media, fetched.url); err != nil {
 			return err
 		}

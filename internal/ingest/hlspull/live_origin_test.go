@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/memorynetwork"
 )
@@ -38,6 +39,11 @@ func (r *timedRecorder) GetMaxFileSize() int64 { return 100 }
 
 // pullOnVirtualTime pulls sourcePath for duration. getBody returns the origin's response, or "" for 404.
 func pullOnVirtualTime(t *testing.T, sourcePath string, duration time.Duration, getBody func(request *http.Request, elapsed time.Duration) string) (uploads []timedUpload) {
+	return resumeOnVirtualTime(t, sourcePath, nil, duration, getBody)
+}
+
+// resumeOnVirtualTime is pullOnVirtualTime with Options.PublishedSources.
+func resumeOnVirtualTime(t *testing.T, sourcePath string, published map[string]segment.Source, duration time.Duration, getBody func(*http.Request, time.Duration) string) (uploads []timedUpload) {
 	synctest.Test(t, func(t *testing.T) {
 		var network memorynetwork.Network
 		listener, output := network.Listen(), &timedRecorder{startedAt: time.Now()}
@@ -58,7 +64,7 @@ func pullOnVirtualTime(t *testing.T, sourcePath string, duration time.Duration, 
 		client.transport.DialContext, client.transport.Proxy = network.DialContext, nil
 		ctx, cancel := context.WithTimeout(t.Context(), duration)
 		defer cancel()
-		runWithClient(ctx, Options{Source: source}, output, client)
+		runWithClient(ctx, Options{Source: source, PublishedSources: published}, output, client)
 		uploads = output.uploads
 	})
 	return uploads

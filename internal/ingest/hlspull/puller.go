@@ -15,6 +15,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/ingest/hlspush"
 	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/segment"
 )
 
 const (
@@ -42,8 +43,8 @@ type Options struct {
 	Source *url.URL
 	// AllowedHosts pass ValidateHost. URIs and redirects may lead only to them and to the host of Source.
 	AllowedHosts []string
-	// PublishedMSNs holds the origin's MSN of the last segment that an earlier process published, by local playlist path.
-	PublishedMSNs map[string]uint64
+	// PublishedSources identifies the last segment that an earlier process published, by local playlist path.
+	PublishedSources map[string]segment.Source
 }
 
 // ParseSource parses the URL of a multivariant or media playlist. Its error omits text, which may hold credentials.
@@ -190,12 +191,12 @@ func (p *puller) updateFollowers(ctx context.Context) {
 		}
 		followerContext, stop := context.WithCancel(ctx)
 		started := &follower{puller: p, path: localPath, stop: stop}
-		if msn, isResumed := p.options.PublishedMSNs[localPath]; isResumed {
-			started.cursor = cursor{isResumed: true, nextMSN: msn}
+		if published, isResumed := p.options.PublishedSources[localPath]; isResumed {
+			started.cursor, started.published = cursor{isResumed: true, nextMSN: published.Number}, published
 		}
 		started.newestURL.Store(target)
 		p.followers[localPath] = started
 		p.workers.Go(func() { started.run(followerContext) })
 	}
-	p.options.PublishedMSNs = nil
+	p.options.PublishedSources = nil
 }

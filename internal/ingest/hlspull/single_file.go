@@ -1,7 +1,10 @@
 package hlspull
 
 import (
+	"context"
 	"maps"
+	"net/url"
+	"slices"
 
 	"github.com/segrelay/segrelay/internal/playlist"
 )
@@ -27,16 +30,16 @@ func listByteRanges(media *playlist.Media) (ranges []byteRange) {
 }
 
 // renumberEntries gives the entries of media, which has ranges, the MSNs that they had in earlier playlists.
-func (c *cursor) renumberEntries(media *playlist.Media, ranges []byteRange) {
+func (f *follower) renumberEntries(ctx context.Context, media *playlist.Media, base *url.URL, ranges []byteRange) {
 	if len(ranges) == 0 {
 		return
 	}
-	first := ranges[0]
+	c, first := &f.cursor, ranges[0]
 	shift, isKnown := c.rangeMSNs[first]
-	if end := c.newestRange.offset + c.newestRange.length; !isKnown && first.fileName == c.newestRange.fileName && first.offset >= end {
+	if end := c.newestRange.offset + c.newestRange.length; c.isResumed {
+		shift = f.findResumedShift(ctx, media, base)
+	} else if !isKnown && first.fileName == c.newestRange.fileName && first.offset >= end {
 		shift = c.rangeMSNs[c.newestRange] + 1 + uint64(min(first.offset-end, 1)) // One number stands for all that expired.
-	} else if c.isResumed && getEndMSN(media) <= c.nextMSN {
-		*c = cursor{} // The number of the earlier process may never be listed.
 	}
 	for index := range media.Entries {
 		media.Entries[index].MSN += shift
@@ -52,4 +55,21 @@ func (c *cursor) recordRanges(media *playlist.Media, ranges []byteRange) {
 		c.rangeMSNs[ranges[index]], c.newestRange = media.Entries[index].MSN, ranges[index]
 	}
 	maps.DeleteFunc(c.rangeMSNs, func(_ byteRange, msn uint64) bool { return msn+maxChecksumCount < getEndMSN(media) })
+}
+
+// findResumedShift returns what gives the entry of media with the bytes of f.published its number again. If that segment
+// has expired, the entries follow it after one missing number.
+func (f *follower) findResumedShift(ctx context.Context, media *playlist.Media, base *url.URL) uint64 {
+	translated, _ := newMirror(media, base, "") // listByteRanges has succeeded.
+	number := f.published.Number
+	candidates := media.Entries[:min(uint64(len(media.Entries)), number+1)]
+	for _, entry := range slices.Backward(candidates[max(0, len(candidates)-maxResumedCount):]) {
+		if body, err := f.puller.fetchFile(ctx, translated.getSegmentFile(entry).location, f.getBlockingTimeout()); err == nil && f.published.Matches(number, body) {
+			return number - entry.MSN
+		}
+	}
+	if number < getEndMSN(media) {
+		return 0 // The playlist may be one that only grows, whose numbers are right.
+	}
+	return number + 2
 }

@@ -19,6 +19,9 @@ Without fragment numbers, it is discarded if the playlist has a discontinuity th
 a new section while the publisher is down. The restarted publisher has the same disk and receives the same requests from both. The promise that sections survive a restart requires it to publish one's segments, so it publishes
 the other's. Such a replacement also breaks players that fetch from the encoder's own server, since they load a section once for each URI. The socket unit avoids the case, because the upload waits.
 
+The doubt can be reported. After a crash in which it missed segments, the publisher names each restored section that no fragment numbers vouch for, and each restored key other than AES-128. After a clean stop
+it does not: `TestUnequalRenditionsSurviveAFault` requires such a restart to report nothing, and that was left as it is.
+
 **Cost.** One AES block for each segment with a restored key. An encoder with sections and no readable fragment numbers must resend its section if it had a discontinuity during the outage.
 Each anchor in the snapshot has two new optional fields. A publisher of ea79850 was upgraded under a running ffmpeg with fMP4 and then restarted again, and the stream continued both times.
 

@@ -18,4 +18,4 @@ The first three were [measured](encoder-outage.md#a-segment-longer-than-the-targ
 **Still open, and not built:** the hold-back behind a CDN. Its viewers share one playlist, so it is constant only if every single rendition has the longer value from the start. That is 0.6 s more with keyframes every second,
 for every such stream, to avoid one rise in those that gain a variant. It also needs a new field in the records, because edges apply the present one to single variants too.
 
-**Tests.** `TestSessionKeepsItsPartHoldBackWhenASecondVariantAppears` in `internal/delivery`, and the expected failure `TestTargetDurationIsConstantThroughABroadcast` in `internal/publisher/sequencer`.
+**Tests.** `TestSessionKeepsItsPartHoldBackWhenASecondVariantAppears` and the expected failure `TestSessionKeepsItsPartHoldBackOnAnotherEdge` in `internal/delivery`, and the expected failure `TestTargetDurationIsConstantThroughABroadcast` in `internal/publisher/sequencer`.

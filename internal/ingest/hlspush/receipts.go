@@ -53,6 +53,9 @@ func (a *Adapter) reportMissedSegments(owner *source) {
 	if !a.followsCrash || !owner.hasMissedStart || firstNumber > endNumber {
 		return
 	}
+	if firstNumber < endNumber {
+		a.reportUnverifiedFiles(owner)
+	}
 	const reason = "the publisher was down, or crashed after it had received them"
 	if listed := current.findEntry(head.Source.Number); listed != nil && len(head.Parts) > 0 && listed.duration > head.Duration+maxFrameDuration {
 		a.output.ReportProblem("the parts of segment %s from number %d on were not published: %s", listed.getPath(), len(head.Parts), reason)

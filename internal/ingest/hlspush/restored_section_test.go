@@ -2,6 +2,7 @@ package hlspush
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 )
 
@@ -18,6 +19,7 @@ func TestRestoredSectionNeedsTheSameMuxerOrNoDiscontinuity(t *testing.T) {
 		for e.next < outageEnd+5 {
 			if e.next == outageEnd {
 				e.restartPublisher()
+				e.adapter.ObserveCrash()
 			}
 			e.runRound(func(rendition string, number int) {
 				body := fmt.Sprint("opaque", number)
@@ -36,6 +38,8 @@ func TestRestoredSectionNeedsTheSameMuxerOrNoDiscontinuity(t *testing.T) {
 			t.Errorf("%+v: got %d records", test, len(e.published["a"]))
 		} else if !actual {
 			e.expectProblem("initialization section init.mp4")
+		} else if isReported := strings.Contains(fmt.Sprint(e.problems), "uses the stored initialization section"); isReported == test.hasFragmentNumbers {
+			t.Errorf("%+v: expected a report only without fragment numbers, got %q", test, e.problems)
 		}
 	}
 }

@@ -32,6 +32,8 @@ type source struct {
 	isUploaded bool
 	// isVerified is true after verifyRestoredFiles, which sets the next two fields.
 	isVerified bool
+	// hasSameMuxer is true if fragment numbers vouch for its restored section.
+	hasSameMuxer bool
 	// encoderStartedAt is estimated from the first listing. hasMissedStart is true if that was not the encoder's first.
 	encoderStartedAt time.Time
 	hasMissedStart   bool

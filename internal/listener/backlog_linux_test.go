@@ -48,3 +48,24 @@ func TestBacklogIsServedInOrderWithItsDelay(t *testing.T) {
 		}
 	}
 }
+
+// The publisher needs the delay to find where a takeover continues.
+func TestBacklogOfAPausedProcessHasItsDelay(t *testing.T) {
+	t.Parallel()
+	socket, err := net.Listen("tcp", "127.0.0.1:0")
+	testutil.Must(t, err)
+	running := New(&backlogListener{Listener: socket, deadline: time.Now()}, slog.New(slog.DiscardHandler))
+	defer running.Close()
+	client, err := net.Dial("tcp", socket.Addr().String())
+	testutil.Must(t, err)
+	defer client.Close()
+	time.Sleep(100 * time.Millisecond)
+	accepted, err := running.Accept()
+	testutil.Must(t, err)
+	defer accepted.Close()
+	var violation error
+	if GetQueueDelay(AttachConnection(t.Context(), accepted)) == 0 {
+		violation = fmt.Errorf("a connection that waited for 100 ms has no delay after the first %s", backlogTimeout)
+	}
+	testutil.ExpectFailure(t, "N177", violation)
+}

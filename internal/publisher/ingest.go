@@ -94,8 +94,7 @@ func (p *Publisher) acceptUpload(writer http.ResponseWriter, request *http.Reque
 	adapter := input.stream.uploads
 	var upload hlspush.Upload
 	input.stream.update(func(now time.Time) {
-		adapter.ObserveQueueDelay(listener.GetQueueDelay(request.Context()), now)
-		upload = adapter.BeginUpload(path, now)
+		upload = adapter.ObserveQueueDelay(adapter.BeginUpload(path, now), listener.GetQueueDelay(request.Context()))
 		adapter.ObserveQuery(upload, request.URL.RawQuery)
 	})
 	body, stop := newStreamedBody(access.ctx, request.Body, http.NewResponseController(writer))

@@ -77,7 +77,11 @@ type Upload struct {
 	path      string
 	order     uint64 // rank of the request's start among the stream's uploads, from 1
 	startedAt time.Time
+	// queueDelay is how long it waited in the listen backlog before startedAt.
+	queueDelay time.Duration
 }
+
+func (u Upload) getArrivalTime() time.Time { return u.startedAt.Add(-u.queueDelay) }
 
 // BeginUpload records that the encoder began to send path, a result of GetUploadPath.
 // The caller then calls exactly one of CompleteFile, CompletePlaylist and FailUpload.
@@ -140,7 +144,7 @@ func (a *Adapter) CompletePlaylist(upload Upload, parsed Playlist, now time.Time
 	a.listedAt = now
 	received := *parsed.listing
 	received.order, received.receivedAt = upload.order, now
-	if owner.getHistory() == nil && now.Sub(a.dequeuedAt) < maxArrivalError {
+	if owner.getHistory() == nil && !a.queuedAt.IsZero() && now.Sub(a.dequeuedAt) < maxArrivalError {
 		received.queueDelay = now.Sub(a.queuedAt)
 	}
 	owner.isUploaded = true

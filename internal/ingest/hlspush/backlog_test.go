@@ -11,9 +11,21 @@ func (e *encoder) replayBacklog(segmentCount int) {
 	snapshot := e.adapter.TakeSnapshot()
 	e.now = e.now.Add(time.Duration(segmentCount) * time.Second)
 	e.restoreSnapshot(snapshot)
-	e.adapter.ObserveQueueDelay(time.Duration(segmentCount-1)*time.Second, e.now)
-	for range segmentCount {
-		e.putRound()
+	e.putBacklog(segmentCount)
+}
+
+// putBacklog uploads segmentCount rounds at once, of which the last has waited for 20 ms.
+func (e *encoder) putBacklog(segmentCount int) {
+	for index := range segmentCount {
+		delay := time.Duration(segmentCount-1-index)*time.Second + 20*time.Millisecond
+		for _, rendition := range e.renditions {
+			for _, upload := range [][2]string{{e.getSegmentPath(rendition, e.next), e.formatBody(rendition, e.next)}, {rendition + ".m3u8", e.formatPlaylist(rendition, e.next)}} {
+				if err := e.complete(e.adapter.ObserveQueueDelay(e.adapter.BeginUpload(upload[0], e.now), delay), upload[1]); err != nil {
+					e.t.Fatalf("upload %s: %v", upload[0], err)
+				}
+			}
+		}
+		e.next++
 	}
 }
 
@@ -56,5 +68,21 @@ func TestBroadcastWithTheNamesOfAnEarlierOneFollowsAnOperatorsEnd(t *testing.T) 
 				}
 			}
 		}
+	}
+}
+
+func TestTakeoverDoesNotReplayABacklog(t *testing.T) {
+	first, second := newFixture(t), newFixture(t)
+	own := first.startEncoder("x", 0, "a")
+	own.run(5)
+	second.now, second.published = first.now, first.published
+	second.grantEpoch("standby")
+	second.startEncoder("y", 0, "a").run(15)
+	first.now = second.now.Add(20 * time.Millisecond)
+	first.restartPublisher()
+	own.putBacklog(15)
+	own.run(2)
+	if actual := first.describe("a"); !strings.HasSuffix(actual, "ya14 | xa20 xa21") {
+		t.Errorf("expected the segments from number 20 after the standby's, got %s", actual)
 	}
 }

@@ -86,7 +86,7 @@ func (a *Adapter) pairEntry(owner *source, current *history, pending *entry, now
 		current.reorderedAt = now
 	}
 	pending.state, pending.isPaired, pending.readyAt = stateReady, true, now
-	pending.body, pending.checksum, pending.uploadedAt, pending.resources = body.data, body.checksum, body.startedAt, resources
+	pending.body, pending.checksum, pending.uploadedAt, pending.resources = body.data, body.checksum, body.getArrivalTime(), resources
 	a.measureSource(owner, pending)
 	if pending.isRepetition {
 		pending.uploadedAt = pending.listedAt

@@ -32,7 +32,7 @@ func (s *fileStore) findPart(part listedPart, now time.Time) *file {
 	}
 	for order, uploadPath := range s.inFlight {
 		if uploadPath == path && order > found.order {
-			found = file{Upload: Upload{path, order, now}, data: s.prefixes[order]}
+			found = file{Upload: Upload{path: path, order: order, startedAt: now}, data: s.prefixes[order]}
 		}
 	}
 	if part.length == 0 && found.completedAt.IsZero() || part.offset+part.length > int64(len(found.data)) {

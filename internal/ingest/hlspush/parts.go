@@ -116,7 +116,7 @@ func (a *Adapter) emitOpenParts(owner *source, current *history, now time.Time) 
 			media.IsAbsent, media.Extension, media.DateRanges = false, getPartExtension(current, body.path), current.takeDateRanges(pending)
 			media.SourceNumber = new(pending.number)
 		}
-		media.Label, media.IngestedAt, media.HasMoreParts = "part "+body.path, body.startedAt, true
+		media.Label, media.IngestedAt, media.HasMoreParts = "part "+body.path, body.getArrivalTime(), true
 		if pending.parts[index].length == 0 {
 			a.files.remove(body.path)
 		}

@@ -34,7 +34,7 @@ type restoration struct {
 	isRestored bool
 	// restoredUploaded and restoredStandby are the multivariant playlists of restored and of its Standby. Both may be nil.
 	restoredUploaded, restoredStandby *uploadedMultivariant
-	// queuedAt is the arrival of the oldest upload that waited in the listen backlog, and dequeuedAt the start of its request.
+	// queuedAt is the arrival of the oldest upload that waited in the listen backlog, and dequeuedAt the start of the newest.
 	queuedAt, dequeuedAt time.Time
 	// isBurst becomes Snapshot.IsBurst.
 	isBurst bool
@@ -53,12 +53,15 @@ type restoration struct {
 	multivariantKnownAt time.Time
 }
 
-// ObserveQueueDelay records that the connection of an upload waited for delay in the listen backlog. No upload since
-// has been missed, so each source's first listing dates from then, also if its encoder was blocked and sent it later.
-func (a *Adapter) ObserveQueueDelay(delay time.Duration, now time.Time) {
-	if delay > 0 && a.uploadCount == 0 {
-		a.queuedAt, a.dequeuedAt = now.Add(-delay), now
+// ObserveQueueDelay returns upload, which has just begun, with delay as its wait in the listen backlog. No upload since the
+// first has been missed, so each source's first listing dates from then, also if its encoder was blocked and sent it later.
+func (a *Adapter) ObserveQueueDelay(upload Upload, delay time.Duration) Upload {
+	if upload.queueDelay = delay; delay > 0 {
+		if a.dequeuedAt = upload.startedAt; upload.order == 1 {
+			a.queuedAt = upload.getArrivalTime()
+		}
 	}
+	return upload
 }
 
 // recordObservation notes that the stream's files are the encoder's current ones at now.

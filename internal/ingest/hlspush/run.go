@@ -82,7 +82,8 @@ func (a *Adapter) identifyHistory(owner *source, current *history, now time.Time
 		return other.defersRestart(current.startedAt, &a.files)
 	}))
 	awaitsMultivariant := !a.uploaded.lists(owner.path) && a.adopted == nil && now.Sub(a.firstListedAt) < discoveryDelay
-	if (awaitsRestart || awaitsMultivariant) && !a.isDraining && !current.isFull() {
+	awaitsBacklog := now.Sub(a.dequeuedAt) < settleDelay // A takeover must see all of it to find where to continue.
+	if (awaitsRestart || awaitsMultivariant || awaitsBacklog) && !a.isDraining && !current.isFull() {
 		return false
 	}
 	if a.assignNames(now); a.names[owner.path] == "" {

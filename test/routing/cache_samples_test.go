@@ -173,6 +173,7 @@ func TestVerifyingCacheServesOnlyItsOpenStreamsWithoutAJWT(t *testing.T) {
 	startCache(t, "nginx-jwt.conf", address, startMockEdge(t, new(atomic.Int64), new(atomic.Int64)))
 	for path, expected := range map[string]int{
 		"/cdn/OPEN_STREAM/master.m3u8": http.StatusOK, cdnJoinPath: http.StatusNotFound,
+		"/cdn/open_stream/master.m3u8": http.StatusNotFound, "/cdn/OPEN_STREAM2/master.m3u8": http.StatusNotFound,
 		"/cdn/OPEN_STREAM/%2e%2e/" + streamName + "/master.m3u8": http.StatusNotFound,
 	} {
 		requireStatus(t, expected, "http://"+address+path, "")

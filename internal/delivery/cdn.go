@@ -72,6 +72,9 @@ func (s *Settings) allowsCDN(stream string) bool {
 
 // serveCDN answers a downstream cache. path follows the stream's name. A response depends only on the URL, and is the same on every edge.
 func (h *Handler) serveCDN(request *transport.Request, stream, path string, now time.Time) transport.Result {
+	if _, hasCMCD := findQueryValue(request.Query, "CMCD"); hasCMCD { // A cached redirect must not carry one viewer's data.
+		request.Query = strings.TrimPrefix(appendQuery("", request, nil, "CMCD"), "?")
+	}
 	rendition, fileName, _ := strings.Cut(path, "/")
 	parsed := target{stream: stream, rendition: rendition, fileName: fileName}
 	var result transport.Result
@@ -139,7 +142,7 @@ func (h *Handler) serveSharedMediaPlaylist(request *transport.Request, t *target
 	}
 	if awaitedMSN := readListedEnd(request.Query).msn; awaitedMSN != 0 && awaitedMSN+listedKeyRetention < reload.end.msn {
 		// A player that remembers the redirect would otherwise keep a cache key of its own.
-		location := transport.HeaderField{Name: "Location", Value: appendQuery(t.fileName, request, nil, listedParameter, "CMCD")}
+		location := transport.HeaderField{Name: "Location", Value: appendQuery(t.fileName, request, nil, listedParameter)}
 		return respond(newResponse(http.StatusFound, "", formatSharedLifetime(time.Minute), nil, location))
 	}
 	// The lifetimes are those of HLS appendix B.1.

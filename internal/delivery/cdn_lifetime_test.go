@@ -61,3 +61,13 @@ func TestSharedReloadOfAPartExpiresAfterOneSecond(t *testing.T) {
 		requireHeader(t, f.start("/cdn/final/low/parts.m3u8?"+query, cacheRequest).finish(http.StatusOK), "Cache-Control", formatSharedLifetime(lifetime))
 	}
 }
+
+func TestSharedRedirectToAReplacementOmitsCMCD(t *testing.T) {
+	f := newColdFixture(t, "edge-1")
+	f.enableCDN()
+	f.startRun(0, 100, "high").appendRecords(segment.KindMedia, 5, "high")
+	f.startRun(1, 105, "hd").appendRecords(segment.KindMedia, 1, "hd")
+	response := f.start("/cdn/final/high/index.m3u8?CMCD=sid%3D1&_HLS_msn=105", cacheRequest).finish(http.StatusFound)
+	requireHeader(t, response, "Location", "../hd/index.m3u8?_HLS_msn=105")
+	requireHeader(t, response, "Cache-Control", formatSharedLifetime(time.Second))
+}

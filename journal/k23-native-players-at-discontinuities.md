@@ -6,6 +6,7 @@
 
 It freezes when a pushing encoder restarts its timestamps: 14.9 s of 16 s. The test also requires that it resumes.
 ffmpeg with separate audio froze for at most 2.4 s at a restart with MPEG-TS or fMP4, and resumed after an outage of 30 s. `TestPlayersContinueAfterEncoderInterruption` now includes it in those cases (long mode).
+With default options, transcoding or copying, it froze for at most 2.2 s in one run. Why it [once froze for 15 s](reload-timeout.md) was not examined.
 
 **Cause,** in a revision of `hlsdemux2` and `adaptivedemux2` whose version was not compared with the tested 1.22.0. `gst_hlsdemux_handle_internal_time` computes a new `presentation_offset` at the discontinuity. Only
 `gst_adaptive_demux2_stream_prepare_segment` applies it, and `compute_segment` asks for that only when a stream starts or restarts. The frames keep the old offset.

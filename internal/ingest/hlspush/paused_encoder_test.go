@@ -1,0 +1,35 @@
+package hlspush
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/testutil"
+)
+
+func TestPausedEncoderThatResumesBesideItsReplacementKeepsItsSection(t *testing.T) {
+	f := newFixture(t)
+	first := f.startProtectedEncoder("x", 0)
+	first.run(5)
+	second := f.startProtectedEncoder("y", 0)
+	second.run(5)
+	f.advance(500 * time.Millisecond)
+	for range 5 {
+		first.putRound() // Its next number is also the next of the second encoder.
+	}
+	for range 5 {
+		for _, e := range []*encoder{second, first} {
+			f.advance(500 * time.Millisecond)
+			e.putRound()
+		}
+	}
+	var violation error
+	for _, sealed := range f.published["a"] {
+		if sealed.Kind == segment.KindMedia && sealed.Init.Data[0] != sealed.Body[0] {
+			violation = fmt.Errorf("segment %s has the section %s", sealed.Body, sealed.Init.Data)
+		}
+	}
+	testutil.ExpectFailure(t, "N180", violation)
+}

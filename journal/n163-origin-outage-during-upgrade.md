@@ -10,6 +10,7 @@
 The call carries the fault's age for that. Refusing every unconfirmed claim would have been simpler, but a cut-off zone would then serve a frozen playlist until the origins are upgraded.
 
 **Protocol.** The field is new, and ea79850 ignores it. The reproduction, which mixes both releases, now gets only 200 (2 of 2 runs). A zone that is cut off above its regional is still isolated, both with all nodes new and with only the edges new.
+A live upgrade of eight nodes from ea79850, from the edges up and with 20 viewers, broke no promise and caused no error.
 
 **Cost.** Until the origins are upgraded, a cut-off edge is isolated up to one segment later, and only if a compared edge follows a live stream.
 By reading, a cut further above a relay of ea79850 remains unnoticed until that relay is upgraded, as in that release.

@@ -23,6 +23,9 @@ const listedKeyRetention = 10
 // adds formParameter when it redirects the player.
 const formParameter, chromiumFormName, gstreamerFormName = "player", "chromium", "gstreamer"
 
+// ffmpegFormName selects the standard playlist, but a redirect from a stopped variant, which ffmpeg and mpv do not leave by themselves.
+const ffmpegFormName = "ffmpeg"
+
 var sharedForms = map[string]int{chromiumFormName: formUndated, gstreamerFormName: formGStreamer}
 
 // appendPlayerForm returns location with the name of the form that the player of request needs.
@@ -36,6 +39,8 @@ func appendPlayerForm(location string, request *transport.Request) string {
 		return location + separator + formParameter + "=" + chromiumFormName
 	case gstreamerPlayer:
 		return location + separator + formParameter + "=" + gstreamerFormName
+	case libavformatPlayer:
+		return location + separator + formParameter + "=" + ffmpegFormName
 	}
 	return location
 }
@@ -50,6 +55,8 @@ func identifyRecipient(request *transport.Request) player {
 		return chromiumPlayer
 	case gstreamerFormName:
 		return gstreamerPlayer
+	case ffmpegFormName:
+		return libavformatPlayer
 	}
 	return standardPlayer
 }
@@ -120,7 +127,7 @@ func (h *Handler) serveSharedMultivariant(request *transport.Request, streamName
 		return result
 	}
 	var pathway playlist.Pathway
-	if name, _ := findQueryValue(request.Query, formParameter); sharedForms[name] != 0 {
+	if name, _ := findQueryValue(request.Query, formParameter); identifyRecipient(request) != standardPlayer {
 		pathway.Query = "?" + formParameter + "=" + name
 	}
 	body := playlist.RenderMultivariant(offer.multivariant, playlist.MultivariantOptions{

@@ -1,0 +1,42 @@
+package delivery
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/transport"
+)
+
+// newStoppedVariantFixture returns an edge with a CDN, whose variant high has just stopped.
+func newStoppedVariantFixture(t *testing.T) *fixture {
+	f := newColdFixture(t, "edge-1")
+	f.configure(func(s *Settings) {
+		s.CDN = CDNSettings{AcceptsToken: func(string) bool { return true }, URL: "http://cdn.invalid", Copies: 4}
+	})
+	run := f.startRun(0, 100, "high", "low")
+	run.appendRecords(segment.KindMedia, 5, "high", "low")
+	run.appendRecords(segment.KindGap, 2, "high")
+	run.appendRecords(segment.KindMedia, 2, "low")
+	return f
+}
+
+func TestFFmpegLeavesAStoppedVariantThroughACDN(t *testing.T) {
+	f, query := newStoppedVariantFixture(t), appendPlayerForm("", &transport.Request{UserAgent: "Lavf/59"})
+	requireContains(t, f.start(cdnJoinPath+query, cacheRequest).finish(200), "low/index.m3u8?player=ffmpeg")
+	requireHeader(t, f.start("/cdn/final/high/index.m3u8"+query, cacheRequest).finishAfter(0, 302), "Location", "../low/index.m3u8?player=ffmpeg")
+}
+
+func TestScriptIsRefusedAStoppedVariantThroughACDN(t *testing.T) {
+	f, query := newStoppedVariantFixture(t), appendPlayerForm("", &transport.Request{FetchDestination: "empty"})
+	var violation error
+	switch status := f.start("/cdn/final/high/index.m3u8"+query, cacheRequest).finish(0).Status(); status {
+	case 200:
+		violation = fmt.Errorf("expected 410 as from an edge, got %d with gaps", status)
+	case 410:
+	default:
+		t.Fatalf("expected 410, got %d", status)
+	}
+	testutil.ExpectFailure(t, "N166", violation)
+}

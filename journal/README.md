@@ -151,6 +151,7 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [viewer-model](viewer-model.md) | Simulated viewers behave as hls.js does | Exposed a rule that had worked only for the load generator |
 | [viewer-timeouts](viewer-timeouts.md) | Simulated viewers wait 10 s, as default players do | The servers must close a silent connection; a hung zone costs 0.5 s instead of 2.2 |
 | [part-stalls](part-stalls.md) | Simulated viewers of parts start as real players do | No stall in three runs of 1,300 viewers, and at most 222 ms on a hung edge; twice the viewers per core of nginx is missed |
+| [cost-of-fixes](cost-of-fixes.md) | Measure the bug fixes against ea79850 | No difference at one edge; 974 nodes need more than 24 cores |
 | [benchmark-method](benchmark-method.md) | Tuned peers; a schedule instead of a controller | Runs on many machines need no control channel |
 | [household-path](household-path.md) | Emulate a line per viewer; count whole cores | The first release's edge cost more than nginx there: 1,123 µs against 931 |
 | [scale](scale.md) | Remove each bottleneck on the way to 974 nodes | 1.2 million viewers over plain HTTP, with a p99 of 541 ms |
@@ -322,6 +323,8 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [N151: queued uploads were reported as lost although they were published](n151-backlog-reports-false-losses.md)
 - [N152: queued uploads were taken for an encoder restart](n152-backlog-taken-for-restart.md)
 - [N153: after `stream end`, a broadcast with an earlier one's playlist names was discarded](n153-earlier-names-stay-ended.md)
+- [N154: valid HTTP/2 settings crashed an edge with the portable transport](n154-http2-settings-crash.md)
+- [N155: a replaced origin was ready before it had saved the audience figures](n155-figures-not-saved-when-ready.md)
 - [N156: a standby behind a very slow site link took the stream from a healthy writer](n156-slow-standby-site-takes-stream.md)
 - [N157: `status` missed a publisher with an old cluster file](n157-publisher-with-old-cluster-file.md)
 - [N159: caches forwarded every request for a withdrawn preload hint](n159-withdrawn-hint-not-shared.md)
@@ -331,8 +334,25 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [N163: an outage of both origins isolated edges during an upgrade](n163-origin-outage-during-upgrade.md)
 - [N164: video.js returns to the default audio language after an edge crash](n164-videojs-loses-language.md)
 - [N165: a node that had passed a later writer's end never ended its playlist](n165-end-below-the-head.md)
+- [N166: through a CDN, a stopped variant froze ffmpeg and mpv](n166-stopped-variant-behind-cdn.md)
 - [N167: a late edge moves older viewers before newer ones](n167-order-of-moves.md)
 - [N168: the loss of a larger edge refused watching viewers](n168-reserve-of-unequal-edges.md)
+- [N169: an ended stream resumed after its publisher was suspended](n169-suspension-resumes-ended-stream.md)
+- [N170: a takeover or a publisher restart made silence the default audio](n170-silence-becomes-default-audio.md)
+- [N171: a publisher restart restored the replaced encoder's initialization section](n171-restart-restores-replaced-section.md)
+- [N172: the redirect from a stopped variant ignored CODECS](n172-redirect-ignores-codecs.md)
+- [N173: audio was redirected to another language or track](n173-redirect-to-other-audio.md)
+- [N174: a full edge refused the variant to which it had redirected a viewer](n174-full-edge-refuses-replacement.md)
+- [N175: a rename with 1% more BANDWIDTH moved viewers one variant down](n175-rename-lowers-variant.md)
+- [N176: a slow writer's site with one of two shields kept the stream, or took it back](n176-slow-site-with-two-shields.md)
+- [N177: a takeover directly after a socket's backlog replayed the outage](n177-backlog-replayed-at-takeover.md)
+- [N178: a restarted pull of a single-file playlist repeated or omitted segments](n178-single-file-pull-restart.md)
+- [N180: a pause gives one of two HLS encoders the other's initialization section](n180-pause-swaps-sections.md)
+- [N181: default Shaka Player with parts stalled repeatedly behind a cache](n181-shaka-falls-behind-cached-reloads.md)
+- [N182: viewers of an edge that loses most of its CPU fall over 6 s behind](n182-slow-edge-exceeds-six-seconds.md)
+- [N184: the verifying nginx opened a stream whose name differed only in case](n184-open-stream-ignores-case.md)
+- [N185: a cached redirect carried one viewer's CMCD](n185-shared-redirect-has-cmcd.md)
+- [N188: an edge with room refuses joins of a small stream](n188-reserve-counted-in-other-viewers.md)
 - [K1: one MSN named two segments when every holder was unreachable](k1-msn-used-twice.md)
 - [K2: saved segments got 404 after forks and below holes](k2-saved-segments-get-404.md)
 - [K3: a restarted edge listed only nine segments](k3-restarted-edge-lists-nine-segments.md)
@@ -364,6 +384,7 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [Lead: the failover backoff never fell while a stream was loading](lead-backoff-while-loading.md)
 - [Lead: the waits for a grant exceed the lease](lead-copy-wait-exceeds-lease.md)
 - [Lead: a restarted edge trusted the revocations of a cut-off parent](lead-cut-off-parent-claims-complete-revocations.md)
+- [Lead: the player froze for good in Firefox after an edge crash](lead-firefox-reports-offline.md)
 - [Lead: `TestSnapshotsOfTheFirstReleaseAreRestored` was reported to fail now and then](lead-flaky-snapshot-test.md)
 - [Lead: `TestSplitNetworkHealsAboveBothSides` failed now and then](lead-flaky-split-test.md)
 - [Lead: a forced takeover without an encoder was discarded](lead-forced-takeover-is-discarded.md)
@@ -374,6 +395,7 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [Lead: an edge accepted `nbf: 1e19`](lead-jwt-date-overflow.md)
 - [Lead: an encoder that pauses for 630 s gets gaps](lead-long-encoder-pause.md)
 - [Lead: parents that hang count more segments sent than their children stored](lead-more-segments-sent-than-stored.md)
+- [Lead: viewers of parts stalled behind the sample nginx](lead-nginx-stalls-viewers-of-parts.md)
 - [Lead: the origins restored each other's expired rules](lead-origins-restore-expired-rules.md)
 - [Lead: outdated origin disks](lead-outdated-origin-disks.md)
 - [Lead: overlapping encoders swap AES keys](lead-overlapping-encoders-swap-keys.md)
@@ -390,6 +412,7 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [Lead: each rule resent its shard, and each probe all rules](lead-rules-resent.md)
 - [Lead: the sample cache verified JWTs differently from an edge](lead-sample-cache-jwt.md)
 - [Lead: `shared_url` could double the audience figures](lead-shared-url-audience.md)
+- [Lead: a SIGHUP in a node's first milliseconds ends it](lead-sighup-before-the-handler.md)
 - [Lead: a standby's backlog made it refuse its own encoders](lead-standby-backlog-memory.md)
 - [Lead: a relay that lacked CPU time kept a hung parent](lead-starved-relay-keeps-hung-parent.md)
 - [Lead: content steering sent a session to an edge that refuses its token](lead-steering-of-an-immovable-session.md)
@@ -397,6 +420,7 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [Lead: the survey before a grant missed distant nodes](lead-survey-misses-distant-nodes.md)
 - [Lead: a takeover test compared playlists of a rendition that it had not fetched](lead-takeover-test-misses-a-rendition.md)
 - [Lead: two changed tests might hide a fault](lead-test-exemptions.md)
+- [Lead: the status did not notice two running nodes with one name](lead-two-nodes-with-one-name.md)
 - [Lead: `congestion_control: BBR` passed `validate --name`, and the node then failed to start](lead-unknown-congestion-control.md)
 - [Lead: a variant without RESOLUTION counted as audio-only](lead-variant-without-resolution.md)
 - [W3: do viewers stall when one edge loses 75% of its CPU or link?](row-w03-edge-loses-most-capacity.md)

@@ -16,6 +16,8 @@ type Rendition struct {
 	Name      string
 	// RedirectedMSN is the highest last MSN of a playlist to which this rendition's viewers were redirected while it had gaps.
 	RedirectedMSN atomic.Uint64
+	// ResumptionSequence is 0, or exceeds the discontinuity sequence number of the playlist with another name to which they were redirected.
+	ResumptionSequence atomic.Uint64
 
 	store    *Store
 	snapshot atomic.Pointer[snapshot]

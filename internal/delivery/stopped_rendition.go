@@ -87,6 +87,9 @@ func (h *Handler) redirectToReplacement(request *transport.Request, t *target, s
 		return h.waitOrRefuse(request, changed, timeout, reasonReloadTimeout, now), true
 	}
 	stopped.RedirectedMSN.Store(successor.Last().MSN)
+	if hasNewName {
+		stopped.ResumptionSequence.Store(successor.Last().DiscontinuitySequence + 1)
+	}
 	hasJustStarted := successor.First().Discontinuity && 2*sumDurations(successor.Segments) < sumDurations(window.Segments)
 	if hasNewName && (hasMedia(window) || hasJustStarted) && identifyRecipient(request) == gstreamerPlayer {
 		// GStreamer freezes on a playlist that shares no entry with its previous one. findFileHolder serves the new entries.
@@ -108,10 +111,14 @@ func (h *Handler) redirectToReplacement(request *transport.Request, t *target, s
 }
 
 // waitForRedirectedMSN returns true, and a result that holds request, while the playlist of rendition, which has resumed, ends
-// before that of its replacement did.
+// before that of its replacement did. After a change of names every player was redirected, and waits for the rendition's new media.
 func (h *Handler) waitForRedirectedMSN(request *transport.Request, rendition *cache.Rendition, window *cache.Window, changed <-chan struct{}, now time.Time) (transport.Result, bool) {
 	awaitedMSN, lastMSN := rendition.RedirectedMSN.Load(), window.Last().MSN
-	if lastMSN >= awaitedMSN || lastMSN+maxReloadAdvance < awaitedMSN || window.Ended || !isSingleVariantPlayer(identifyRecipient(request)) {
+	isBehind := lastMSN < awaitedMSN && awaitedMSN <= lastMSN+maxReloadAdvance && isSingleVariantPlayer(identifyRecipient(request))
+	if sequence := rendition.ResumptionSequence.Load(); sequence > 0 && lastMSN <= awaitedMSN { // The redirected request may have got one MSN more.
+		isBehind = isBehind || isGap(window.Last()) || window.Last().DiscontinuitySequence < sequence
+	}
+	if !isBehind || window.Ended {
 		return transport.Result{}, false
 	}
 	deadline := request.ReceivedAt.Add(time.Duration(standardReloadTimeout*playlist.GetTargetDuration(window.Segments)) * time.Second)

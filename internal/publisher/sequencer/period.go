@@ -19,6 +19,7 @@ type period struct {
 	discontinuities []discontinuity
 	// firstMSN is above every record of earlier periods. A track without a record or siblings starts there.
 	firstMSN uint64
+	replaced map[mediaType]replacedTracks
 }
 
 // discontinuity is the media time from which a discontinuity sequence number applies.
@@ -123,7 +124,7 @@ func (s *Sequencer) startPeriod(first *Media) {
 	s.periodCount++
 	s.periods = appendBounded(s.periods, &period{
 		index: s.periodCount, run: run, start: first.Start, end: first.Start,
-		discontinuities: []discontinuity{{first.Start, sequence}}, firstMSN: s.unusedMSN,
+		discontinuities: []discontinuity{{first.Start, sequence}}, firstMSN: s.unusedMSN, replaced: s.findReplacedTracks(),
 	}, historyLength)
 	s.chooseDateOrigin(first)
 	s.chooseTargetDuration(run)

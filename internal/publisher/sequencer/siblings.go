@@ -136,7 +136,10 @@ func (s *Sequencer) alignWithSiblings(owner *track, media *Media, target *period
 	if siblingMSN, isFound := extrapolateMSN(history, media, target, owner.getMedianDuration()); isFound {
 		msn = max(lowestMSN, siblingMSN)
 	}
-	if owner.isOpen() && lowestMSN-owner.head.MSN-1 <= maxPaddingCount && (!s.grant.SkipsMSNs || lowestMSN == owner.head.MSN+1) {
+	replacementMSN := s.getReplacementMSN(owner, target)
+	msn = max(msn, replacementMSN)
+	mustJump := replacementMSN > lowestMSN+historyLength // As for a track that was removed after its last gap.
+	if owner.isOpen() && !mustJump && lowestMSN-owner.head.MSN-1 <= maxPaddingCount && (!s.grant.SkipsMSNs || lowestMSN == owner.head.MSN+1) {
 		// A greater distance comes from a wrong media time.
 		msn = min(msn, lowestMSN+historyLength)
 		for owner.head.MSN+1 < msn {

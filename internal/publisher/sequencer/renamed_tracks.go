@@ -1,0 +1,43 @@
+package sequencer
+
+import "slices"
+
+// replacedTracks describes the tracks of one mediaType that all left the ladder at the start of a period. Edges redirect their
+// viewers to the period's other tracks of that type, which must therefore continue above their MSNs.
+type replacedTracks struct {
+	names   []string
+	nextMSN uint64
+}
+
+// findReplacedTracks returns the replacedTracks of a period that starts now. It omits each type of which a track continues.
+func (s *Sequencer) findReplacedTracks() map[mediaType]replacedTracks {
+	listed := slices.DeleteFunc(s.listTracks(), func(current *track) bool {
+		return !current.isOpen() || current.isStopped() || current.head.IsWithdrawn()
+	})
+	sequences := map[mediaType]uint64{}
+	for _, current := range listed {
+		sequences[current.mediaType] = max(sequences[current.mediaType], current.head.DiscontinuitySequence)
+	}
+	// A track that left the ladder earlier has an older sequence number until its gaps begin.
+	listed = slices.DeleteFunc(listed, func(current *track) bool { return current.head.DiscontinuitySequence < sequences[current.mediaType] })
+	byType := map[mediaType]replacedTracks{}
+	for _, current := range listed {
+		replaced := byType[current.mediaType]
+		byType[current.mediaType] = replacedTracks{append(replaced.names, current.name), max(replaced.nextMSN, current.head.MSN+1)}
+	}
+	for _, current := range listed {
+		if _, isDeclared := s.declaredTypes[current.name]; isDeclared {
+			delete(byType, current.mediaType)
+		}
+	}
+	return byType
+}
+
+// getReplacementMSN returns the least MSN that owner may have in target because it replaces other tracks, or 0.
+func (s *Sequencer) getReplacementMSN(owner *track, target *period) uint64 {
+	replaced := target.replaced[owner.mediaType]
+	if _, isDeclared := s.declaredTypes[owner.name]; !isDeclared || slices.Contains(replaced.names, owner.name) {
+		return 0
+	}
+	return replaced.nextMSN
+}

@@ -18,8 +18,10 @@ import (
 	"github.com/segrelay/segrelay/internal/credentials"
 	"github.com/segrelay/segrelay/internal/diskstore"
 	"github.com/segrelay/segrelay/internal/peer"
+	"github.com/segrelay/segrelay/internal/peeraddress"
 	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/tick"
+	"github.com/segrelay/segrelay/internal/topology"
 	"github.com/segrelay/segrelay/internal/upstream"
 )
 
@@ -54,6 +56,8 @@ type Node struct {
 	upstream *upstream.Upstream // nil on an origin
 	origin   *originRole        // nil on the other tiers
 	viewer   *viewerRole
+	// peerAddresses passes a reloaded cluster file to origin or upstream.
+	peerAddresses *peeraddress.Tracker
 	// isIdleEdge is true for an edge without viewers' connections.
 	isIdleEdge       atomic.Bool
 	loads            *loadExchange
@@ -133,6 +137,8 @@ func (n *Node) start(cluster *config.Cluster) (err error) {
 		n.upstream.Start()
 		n.onClose(n.upstream.Close)
 	}
+	n.peerAddresses = peeraddress.NewTracker(cluster, n.bundle.ClientTLS, n.reconfigureSource)
+	n.onClose(n.peerAddresses.Close)
 	return nil
 }
 
@@ -165,13 +171,22 @@ func (n *Node) Reload() error {
 	if keys := config.ListRestartKeys(n.startCluster, cluster, self.Name); len(keys) > 0 {
 		n.logger.Warn("some changes apply only after a restart", "keys", keys)
 	}
+	// An origin may fetch from any other node.
+	dialed := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node config.Node) bool { return node.Disabled || node.Name == self.Name })
+	if tier, hasParents := topology.FindParentTier(cluster, n.self.Tier); hasParents {
+		dialed = cluster.ListEnabledNodes(tier)
+	}
+	n.peerAddresses.Reload(cluster, dialed)
+	n.logger.Info("reloaded", "config_digest", cluster.Digest)
+	return nil
+}
+
+func (n *Node) reconfigureSource(cluster *config.Cluster) {
 	if n.origin != nil {
 		n.origin.reload(cluster)
 	} else {
 		n.upstream.Reconfigure(n.buildUpstreamSettings(cluster))
 	}
-	n.logger.Info("reloaded", "config_digest", cluster.Digest)
-	return nil
 }
 
 // Drain reports the node as not ready, and returns when its children and viewers have moved, or when

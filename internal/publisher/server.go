@@ -20,6 +20,7 @@ import (
 	"github.com/segrelay/segrelay/internal/credentials"
 	"github.com/segrelay/segrelay/internal/ingest/hlspull"
 	"github.com/segrelay/segrelay/internal/listener"
+	"github.com/segrelay/segrelay/internal/peeraddress"
 	"github.com/segrelay/segrelay/internal/publisher/spool"
 	"github.com/segrelay/segrelay/internal/replication/protocol"
 )
@@ -56,6 +57,7 @@ type Server struct {
 	pulls            map[string]*url.URL            // by stream name
 	encoders         encoderListeners
 	origins          *spool.Client
+	originAddresses  *peeraddress.Tracker
 	publisher        *Publisher
 	httpServer       *http.Server
 	url              string
@@ -173,6 +175,7 @@ func (s *Server) openPublisher(options Options, cluster *config.Cluster) (err er
 	if err != nil {
 		return err
 	}
+	s.originAddresses = peeraddress.NewTracker(cluster, s.bundle.ClientTLS, func(applied *config.Cluster) { s.origins.SetOrigins(s.listOrigins(applied)) })
 	if s.publisher, err = newPublisher(options, cluster, s.origins, problems, registry); err != nil {
 		s.origins.Close()
 	}
@@ -248,7 +251,7 @@ func (s *Server) applySettings() error {
 	s.publisher.cluster.Store(cluster)
 	s.reloadedCluster.Store(cluster)
 	s.publisher.authorizations.repeatChecks()
-	s.origins.SetOrigins(s.listOrigins(cluster))
+	s.originAddresses.Reload(cluster, cluster.ListEnabledNodes(config.TierOrigin))
 	return nil
 }
 
@@ -266,6 +269,7 @@ func (s *Server) Close() {
 	for deadline := time.Now().Add(shutdownTimeout); s.hasUnpublished() && time.Now().Before(deadline); {
 		time.Sleep(tickInterval)
 	}
+	s.originAddresses.Close()
 	s.origins.Close()
 }
 

@@ -347,12 +347,17 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [N176: a slow writer's site with one of two shields kept the stream, or took it back](n176-slow-site-with-two-shields.md)
 - [N177: a takeover directly after a socket's backlog replayed the outage](n177-backlog-replayed-at-takeover.md)
 - [N178: a restarted pull of a single-file playlist repeated or omitted segments](n178-single-file-pull-restart.md)
+- [N179: when earlier playlist names returned, their viewers briefly got an older playlist](n179-returning-names-list-old-gaps.md)
 - [N180: a pause gives one of two HLS encoders the other's initialization section](n180-pause-swaps-sections.md)
 - [N181: default Shaka Player with parts stalled repeatedly behind a cache](n181-shaka-falls-behind-cached-reloads.md)
 - [N182: viewers of an edge that loses most of its CPU fall over 6 s behind](n182-slow-edge-exceeds-six-seconds.md)
+- [N183: an encoder that returned after one with other names got lower MSNs](n183-returning-encoder-has-lower-msns.md)
 - [N184: the verifying nginx opened a stream whose name differed only in case](n184-open-stream-ignores-case.md)
 - [N185: a cached redirect carried one viewer's CMCD](n185-shared-redirect-has-cmcd.md)
+- [N186: a reload that changed a tier's peer_listen stopped the stream](n186-reloaded-peer-listen.md)
+- [N187: while a listen change waits for a restart, new sessions get the closed port as their backup](n187-closed-backup-after-reload.md)
 - [N188: an edge with room refuses joins of a small stream](n188-reserve-counted-in-other-viewers.md)
+- [N189: with a clock offset between two edges, the session limit ends both sessions, or the newer one](n189-session-limit-with-clock-offset.md)
 - [K1: one MSN named two segments when every holder was unreachable](k1-msn-used-twice.md)
 - [K2: saved segments got 404 after forks and below holes](k2-saved-segments-get-404.md)
 - [K3: a restarted edge listed only nine segments](k3-restarted-edge-lists-nine-segments.md)
@@ -398,6 +403,7 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [Lead: viewers of parts stalled behind the sample nginx](lead-nginx-stalls-viewers-of-parts.md)
 - [Lead: the origins restored each other's expired rules](lead-origins-restore-expired-rules.md)
 - [Lead: outdated origin disks](lead-outdated-origin-disks.md)
+- [Lead: a second encoder with the same names costs one segment that the standby holds](lead-overlap-omits-a-segment.md)
 - [Lead: overlapping encoders swap AES keys](lead-overlapping-encoders-swap-keys.md)
 - [Lead: a planted fault was changed to expect another invariant](lead-planted-answer-timeout.md)
 - [Lead: a polling viewer stalled for 0.2 s when an edge hung with one node of each other tier](lead-polling-viewer-stall.md)

@@ -6,10 +6,9 @@
 
 **Cause.** The fix of N60 ordered joins by each origin's own estimate of the edges' clocks, which includes its path delay. The two origins chose different sessions.
 
-**Fix.** Joins within 1 s of each other are ordered by the edges' wall clocks, which both origins read alike. Others keep the order of the estimates.
+**Fix.** Joins are ordered by the edges' wall clocks, which both origins read alike, unless the estimates show an offset between those.
 No subject lost both sessions in either mode of the tester's script.
 
-**Cost.** One more number in each report. With skewed clocks, the newer of two joins within 1 s can be the one that ends. The origins can still disagree if the
-skew exceeds 1 s and the joins are 1 s apart to within the difference of their path delays.
+**Cost.** One more number in each report. [N189](n189-session-limit-with-clock-offset.md) has the first attempt, and what remains with skewed clocks.
 
 **Test.** `TestOriginsWithDifferentDelaysEndTheSameOfTwoSimultaneousSessions` in `internal/audience`.

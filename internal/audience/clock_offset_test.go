@@ -36,6 +36,11 @@ func checkOlderSessionEnds(clockOffset, joinInterval time.Duration) error {
 func TestSessionLimitEndsTheOlderSessionDespiteAClockOffset(t *testing.T) {
 	for _, joinInterval := range []time.Duration{500 * time.Millisecond, time.Second} {
 		testutil.Must(t, checkOlderSessionEnds(0, joinInterval))
-		testutil.ExpectFailure(t, "N189", checkOlderSessionEnds(2*time.Second, joinInterval))
+		testutil.Must(t, checkOlderSessionEnds(2*time.Second, joinInterval))
 	}
+}
+
+func TestSessionLimitEndsOneOfTwoSimultaneousSessionsDespiteAClockOffset(t *testing.T) {
+	testutil.Must(t, checkOlderSessionEnds(0, 10*time.Millisecond))
+	testutil.ExpectFailure(t, "N189", checkOlderSessionEnds(2*time.Second, 10*time.Millisecond))
 }

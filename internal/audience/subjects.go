@@ -17,8 +17,8 @@ const (
 	minSharedSessionCount = 10
 	// limitRetention is how long a rule keeps excess sessions from resuming. One that resumes later is ended again.
 	limitRetention = time.Hour
-	// maxClockError exceeds the difference between two origins' estimates of a counterClock, which include their path delays.
-	maxClockError = time.Second
+	// maxClockError exceeds the difference between the errors of two counterClock estimates, which are their reports' path delays.
+	maxClockError = 400 * time.Millisecond
 	// clockDriftDivisor bounds the difference between the rates of two monotonic clocks, as a fraction of the time.
 	clockDriftDivisor = 1000
 
@@ -56,11 +56,11 @@ type playingPeriod struct {
 func (p playingPeriod) getStart() time.Duration { return p.clock.createdAt + p.start }
 func (p playingPeriod) getEnd() time.Duration   { return p.clock.createdAt + p.end }
 
-// compareJoins orders joins that are within maxClockError by the nodes' wall clocks, so that both origins end the same session.
+// compareJoins orders joins by the nodes' wall clocks, which both origins read alike, unless this origin's estimates show an offset between them.
 func compareJoins(a, b playingPeriod) int {
 	difference := a.joinClock.createdAt + a.joinedAt - b.joinClock.createdAt - b.joinedAt
-	if difference.Abs() < maxClockError {
-		difference = a.joinClock.wallCreatedAt + a.joinedAt - b.joinClock.wallCreatedAt - b.joinedAt
+	if wallDifference := a.joinClock.wallCreatedAt + a.joinedAt - b.joinClock.wallCreatedAt - b.joinedAt; (wallDifference - difference).Abs() < maxClockError {
+		difference = wallDifference
 	}
 	return cmp.Or(cmp.Compare(difference, 0), cmp.Compare(a.sessionID, b.sessionID))
 }

@@ -8,6 +8,6 @@
 
 **Fix.** A publisher inherits only whether each variant contains audio, which is what browsers depend on.
 
-**Cost.** If the next publisher's encoder lacks a separate audio rendition, that rendition stops instead of getting silence.
+**Cost.** If the next publisher's encoder lacks a separate audio rendition, that rendition stops instead of getting silence (N190).
 
 **Test.** `TestNextPublisherAddsNoSilenceBesideAnAudioConnection` in `internal/ingest/packager`. The reproduction passes with a restart, with a standby, and with the video at the bare address.

@@ -138,8 +138,17 @@ func TestNextPublisherKeepsTheTracksOfEachVariant(t *testing.T) {
 		if audioCounts[0] == audioCounts[1] {
 			expected = 5500 * time.Millisecond // Nothing after the grant is discarded.
 		}
-		if durations["video"] < expected || audioCounts[0] == 2 && audioCounts[1] > 0 && durations["audio"] < expected {
-			t.Errorf("audio counts %v: expected %s of video and default audio, got %v", audioCounts, expected, durations)
+		if durations["video"] < expected {
+			t.Errorf("audio counts %v: expected %s of video, got %v", audioCounts, expected, durations)
+		}
+		var violation error
+		if audioCounts[0] == 2 && durations["audio"] < expected {
+			violation = fmt.Errorf("audio counts %v: expected %s of default audio, got %v", audioCounts, expected, durations)
+		}
+		if audioCounts == [2]int{2, 0} {
+			testutil.ExpectFailure(t, "N190", violation)
+		} else if violation != nil {
+			t.Error(violation)
 		}
 	}
 }

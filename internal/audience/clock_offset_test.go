@@ -9,9 +9,9 @@ import (
 	"github.com/segrelay/segrelay/internal/testutil"
 )
 
-// checkOlderSessionEnds joins two edges joinInterval apart under a limit of 1. The first edge's clock is ahead by clockOffset,
-// and each edge's reports reach one of the two origins 80 ms late.
-func checkOlderSessionEnds(clockOffset, joinInterval time.Duration) error {
+// simulateTwoJoins joins two edges joinInterval apart under a limit of 1. The first edge's clock is ahead by clockOffset,
+// and each edge's reports reach one of the two origins 80 ms late. It returns the origins' rules, and whether one ends the older session.
+func simulateTwoJoins(clockOffset, joinInterval time.Duration) (rules Rules, isOlderEnded bool) {
 	edges, origins, rules := []*Tracker{newTestTracker(), newTestTracker()}, []*SubjectTable{NewSubjectTable(), NewSubjectTable()}, Rules{}
 	tokens, joinTimes := []string{"older", "newer"}, []time.Time{startTime, startTime.Add(joinInterval)}
 	clockOffsets := []time.Duration{clockOffset, 0}
@@ -27,7 +27,12 @@ func checkOlderSessionEnds(clockOffset, joinInterval time.Duration) error {
 			}
 		}
 	}
-	if _, isEnded := rules[edges[0].Find("older").Keys.id]; !isEnded || len(rules) != 1 {
+	_, isOlderEnded = rules[edges[0].Find("older").Keys.id]
+	return rules, isOlderEnded
+}
+
+func checkOlderSessionEnds(clockOffset, joinInterval time.Duration) error {
+	if rules, isEnded := simulateTwoJoins(clockOffset, joinInterval); !isEnded || len(rules) != 1 {
 		return fmt.Errorf("joinInterval %v: expected 1 rule, for the older session, got %d with isEnded %t", joinInterval, len(rules), isEnded)
 	}
 	return nil
@@ -42,5 +47,8 @@ func TestSessionLimitEndsTheOlderSessionDespiteAClockOffset(t *testing.T) {
 
 func TestSessionLimitEndsOneOfTwoSimultaneousSessionsDespiteAClockOffset(t *testing.T) {
 	testutil.Must(t, checkOlderSessionEnds(0, 10*time.Millisecond))
+	if rules, _ := simulateTwoJoins(2*time.Second, 10*time.Millisecond); len(rules) == 0 {
+		t.Fatal("expected at least 1 rule for 2 sessions under a limit of 1, got 0")
+	}
 	testutil.ExpectFailure(t, "N189", checkOlderSessionEnds(2*time.Second, 10*time.Millisecond))
 }

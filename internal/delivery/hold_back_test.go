@@ -43,8 +43,10 @@ func TestSessionKeepsItsPartHoldBackOnAnotherEdge(t *testing.T) {
 	second.publishVariantSegment(t, "low", 111, 2)
 	second.publishVariantSegment(t, "high", 111, 2)
 	var violation error
-	if strings.Contains(string(second.get(path, 200).Body()), "PART-HOLD-BACK=1.25\n") {
+	if response := second.get(path, 200); strings.Contains(string(response.Body()), "PART-HOLD-BACK=1.25\n") {
 		violation = errors.New("PART-HOLD-BACK rose from 0.75 to 1.25")
+	} else {
+		requireContains(t, response, "PART-HOLD-BACK=0.75\n")
 	}
 	testutil.ExpectFailure(t, "K13", violation)
 }

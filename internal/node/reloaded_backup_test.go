@@ -14,19 +14,26 @@ func TestBackupHasItsRunningURLUntilANewListenAddressApplies(t *testing.T) {
 		cluster := newExchangeCluster()
 		cluster.Nodes = cluster.Nodes[:2]
 		parent, home, backup := newLoadExchange(cluster), newExchangeEdge(t, cluster, 0), newExchangeEdge(t, cluster, 1)
-		checkBackupURL := func() error {
+		chooseBackupURL := func() string {
 			runLoadExchange(parent, home, backup)
-			if actual, _ := home.router.ChooseBackup(home.router.GetSelf().ZoneID); actual.URL != backup.router.GetSelf().URL {
-				return fmt.Errorf("expected the backup URL %q, got %q", backup.router.GetSelf().URL, actual.URL)
-			}
-			return nil
+			chosen, _ := home.router.ChooseBackup(home.router.GetSelf().ZoneID)
+			return chosen.URL
 		}
-		testutil.Must(t, checkBackupURL())
+		runningURL := backup.router.GetSelf().URL
+		if actual := chooseBackupURL(); actual != runningURL {
+			t.Fatalf("expected the backup URL %q before the reload, got %q", runningURL, actual)
+		}
 		// The backup keeps its previous URL, as after a reload that changes its listen address.
 		cluster.Nodes[1].URL += ":8500"
 		parent.table.SetNetwork(routing.NewNetwork(listEdges(cluster)))
 		home.table.SetNetwork(routing.NewNetwork(listEdges(cluster)))
 		home.router.SetNetwork(routing.NewNetwork(listEdges(cluster)), cluster.Nodes[0].Name)
-		testutil.ExpectFailure(t, "N187", checkBackupURL())
+		var violation error
+		if actual, closedURL := chooseBackupURL(), cluster.Nodes[1].URL; actual == closedURL {
+			violation = fmt.Errorf("expected the backup URL %q, got the closed URL %q", runningURL, closedURL)
+		} else if actual != runningURL {
+			t.Fatalf("expected the backup URL %q after the reload, got %q", runningURL, actual)
+		}
+		testutil.ExpectFailure(t, "N187", violation)
 	})
 }

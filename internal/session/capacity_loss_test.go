@@ -25,6 +25,8 @@ func TestSuddenLossOfMostCapacityStallsNobody(t *testing.T) {
 	}
 }
 
+func hasExpiredSession(v *simulatedViewer) bool { return v.session != nil && v.session.hasExpired }
+
 // expectOnlyStalls marks stalls as the open bug bugID, and requires the rest of checkPromise.
 func expectOnlyStalls(t *testing.T, e *simulatedEdge, bugID string) {
 	t.Helper()
@@ -33,7 +35,7 @@ func expectOnlyStalls(t *testing.T, e *simulatedEdge, bugID string) {
 		violation = fmt.Errorf("expected no stall, got %d", count)
 	}
 	testutil.ExpectFailure(t, bugID, violation)
-	lostSessionCount := countViewers(e.viewers, func(v *simulatedViewer) bool { return v.session != nil && v.session.hasExpired })
+	lostSessionCount := countViewers(e.viewers, hasExpiredSession)
 	if usedShare := e.computeUsedShare(); lostSessionCount > 0 || usedShare > 1 {
 		t.Errorf("expected no lost session and a used share of at most 1, got %d and %.2f", lostSessionCount, usedShare)
 	}
@@ -50,9 +52,14 @@ func TestSuddenLossOfMostCPULeavesNobodySixSecondsBehind(t *testing.T) {
 	promisedMSN := e.newestMSN + 1
 	e.limitCPU(40)
 	e.runFor(6 * time.Second)
+	isDownloading := func(v *simulatedViewer) bool { return v.remainingBytes > 0 && v.nextMSN <= promisedMSN }
 	var violation error
-	if count := countViewers(e.viewers, func(v *simulatedViewer) bool { return v.remainingBytes > 0 && v.nextMSN <= promisedMSN }); count > 0 {
+	if count := countViewers(e.viewers, isDownloading); count > 0 {
 		violation = fmt.Errorf("expected every viewer to have the segment after 6 s, got %d without it", count)
 	}
 	testutil.ExpectFailure(t, "N182", violation)
+	e.runFor(6 * time.Second)
+	if expiredCount, downloadCount := countViewers(e.viewers, hasExpiredSession), countViewers(e.viewers, isDownloading); expiredCount > 0 || downloadCount > 0 {
+		t.Errorf("expected no expired session and no download of MSN %d after 12 s, got %d and %d", promisedMSN, expiredCount, downloadCount)
+	}
 }

@@ -7,6 +7,12 @@ import (
 )
 
 func TestRestoredSectionNeedsTheSameMuxerOrNoDiscontinuity(t *testing.T) {
+	for _, followsCrash := range []bool{false, true} {
+		t.Run(fmt.Sprint("followsCrash=", followsCrash), func(t *testing.T) { runRestoredSectionCases(t, followsCrash) })
+	}
+}
+
+func runRestoredSectionCases(t *testing.T, followsCrash bool) {
 	const outageStart, outageEnd = 8, 10
 	for _, test := range []struct{ hasFragmentNumbers, restartsMuxer, hasDiscontinuity, isPublished bool }{
 		{true, false, false, true}, {true, false, true, true}, {true, true, false, false}, {false, false, false, true}, {false, false, true, false},
@@ -19,7 +25,9 @@ func TestRestoredSectionNeedsTheSameMuxerOrNoDiscontinuity(t *testing.T) {
 		for e.next < outageEnd+5 {
 			if e.next == outageEnd {
 				e.restartPublisher()
-				e.adapter.ObserveCrash()
+				if followsCrash {
+					e.adapter.ObserveCrash()
+				}
 			}
 			e.runRound(func(rendition string, number int) {
 				body := fmt.Sprint("opaque", number)
@@ -38,8 +46,8 @@ func TestRestoredSectionNeedsTheSameMuxerOrNoDiscontinuity(t *testing.T) {
 			t.Errorf("%+v: got %d records", test, len(e.published["a"]))
 		} else if !actual {
 			e.expectProblem("initialization section init.mp4")
-		} else if isReported := strings.Contains(fmt.Sprint(e.problems), "uses the stored initialization section"); isReported == test.hasFragmentNumbers {
-			t.Errorf("%+v: expected a report only without fragment numbers, got %q", test, e.problems)
+		} else if isReported := strings.Contains(fmt.Sprint(e.problems), "uses the stored initialization section"); isReported != (followsCrash && !test.hasFragmentNumbers) {
+			t.Errorf("%+v: expected a report only after a crash and without fragment numbers, got %q", test, e.problems)
 		}
 	}
 }

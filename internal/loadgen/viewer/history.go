@@ -162,7 +162,7 @@ func (h *history) recordRealOutage(t *track, listed *entry, arrivalTime time.Tim
 	end := h.lastUpload.Add(min(arrivalTime.Sub(h.lastUpload), max(h.viewer.getMaxDelay(), dateInterval+listed.duration)))
 	if dateInterval > listed.duration*3/2 {
 		h.recordUpload(end, listed.duration, t.getHoldBack(listed))
-	} else {
+	} else if end.Sub(h.lastUpload) > listed.duration*3/2 {
 		h.recordTakeover(end)
 	}
 }

@@ -403,7 +403,7 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [Lead: viewers of parts stalled behind the sample nginx](lead-nginx-stalls-viewers-of-parts.md)
 - [Lead: the origins restored each other's expired rules](lead-origins-restore-expired-rules.md)
 - [Lead: outdated origin disks](lead-outdated-origin-disks.md)
-- [Lead: a second encoder with the same names costs one segment that the standby holds](lead-overlap-omits-a-segment.md)
+- [Lead: the long check of successive broadcasts fails in two ways](lead-overlap-omits-a-segment.md)
 - [Lead: overlapping encoders swap AES keys](lead-overlapping-encoders-swap-keys.md)
 - [Lead: a planted fault was changed to expect another invariant](lead-planted-answer-timeout.md)
 - [Lead: a polling viewer stalled for 0.2 s when an edge hung with one node of each other tier](lead-polling-viewer-stall.md)

@@ -15,10 +15,14 @@
 
 **Failed attempt.** A relay first restarted six segments before its parent's head, as it does within one epoch. Each tier then subtracted six again, and viewers still repeated 11 s.
 
+A relay then took only its parent's newest record, which brought [N5](n5-delayed-takeover-omits-media.md) back: after a takeover that skips numbers, it passed over the two segments with which the standby
+caught up, in every run of that reproduction. It now takes as many records as it has waited for, up to 6 s or six records. That is one after a split, in which it kept receiving. The outages with relays in the site,
+below, were not repeated after this change.
+
 **Cost.** After such a jump, playlists start with one segment. If the writer and an origin fail while every relay hangs, their last MSNs can be used again.
 
 **Result.** The tester's reproduction repeats nothing for outages of 6, 12 and 28 s. With a shield, a regional and an edge in the site, six outages of 8 to 45 s repeated one segment each.
 A `stream end` on one side of a split still does not stop the other side's encoder.
 
 **Tests.** `TestGrantSkipsOnlyIfARelayAnswersAndTheClaimantAcceptsIt` in `internal/origin`, `TestOriginJoinsTheOtherSideOfASplitAtItsLiveEdge` in `internal/replication/replica`,
-`TestOriginAPlaylistBehindInAnEarlierEpochGetsTheNewestSegmentFirst` in `internal/replication/writer`, and `TestRelayJoinsALaterEpochAtTheParentsHead` in `internal/upstream`.
+`TestOriginAPlaylistBehindInAnEarlierEpochGetsTheNewestSegmentFirst` in `internal/replication/writer`, and `TestRelayJoinsALaterEpochAtTheParentsHead` and `TestRelayJoinsALaterEpochAtTheMediaThatItHasWaitedFor` in `internal/upstream`.

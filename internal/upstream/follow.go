@@ -56,6 +56,9 @@ type rendition struct {
 	// liveSource is the node from which the last finished fetch at the live edge received a record.
 	liveSource string
 	forkCopy   forkCopy
+	// awaitedMSN has been the next MSN since awaitedSince.
+	awaitedMSN   uint64
+	awaitedSince time.Time
 }
 
 // findCachedRendition sets r.cachedRendition once store has the live edge. Until then it may have segments from an earlier audience.

@@ -160,13 +160,17 @@ func (u *Upstream) planLiveEdge(ctx context.Context, followed *rendition, now ti
 		u.planStart(ctx, followed, atParent.Last, now)
 	}
 	next, listedCount := followed.getHead().NextMSN, uint64(u.options.Store.Limits().ListedSegments)
+	if next != followed.awaitedMSN {
+		followed.awaitedMSN, followed.awaitedSince = next, now
+	}
 	switch {
 	case followed.cachedRendition == nil:
 	case isAtParent && (atParent.Last >= next+listedCount || next < followed.offer.First):
 		if !isStarting {
 			target := max(atParent.First, subtractSaturating(atParent.Last+1, cache.MinListedSegments), next)
 			if atParent.Epoch.Compare(followed.getHead().Epoch) > 0 {
-				target = max(atParent.Last, next) // After a split network, the earlier records repeat what this node has listed.
+				missedCount := countMissedRecords(now.Sub(followed.awaitedSince), cmp.Or(atParent.RecordDuration, time.Second))
+				target = max(atParent.First, subtractSaturating(atParent.Last+1, missedCount), next)
 			}
 			if followed.cachedRendition.Get(target) == nil {
 				u.startFetch(ctx, followed, target, 1, purposeStart, now)
@@ -182,6 +186,13 @@ func (u *Upstream) planLiveEdge(ctx context.Context, followed *rendition, now ti
 		// The span ends well before the record at which a node that falls a window behind starts again.
 		u.startFetch(ctx, followed, next, max(listedCount/2, 1), purposeLive, now)
 	}
+}
+
+// countMissedRecords returns how many of a later epoch's newest records a node needs that has had none for stallDuration. After a takeover
+// that is the new writer's backlog. After a split network it is one, because the earlier ones repeat what the node has listed.
+func countMissedRecords(stallDuration, recordDuration time.Duration) uint64 {
+	maxDuration := cache.MinListedSegments * max(recordDuration, time.Second)
+	return uint64(min(stallDuration+recordDuration, maxDuration) / recordDuration)
 }
 
 // isSupersededForGood reports whether msn has only had records of a lower epoch than followed's, in several attempts, while the

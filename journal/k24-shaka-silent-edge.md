@@ -9,6 +9,7 @@
 **Fix.** While the backup is down, the home edge's steering manifest for a script omits it, which leads Shaka Player to the default pathway. With three crashes in turn, 22 s apart, the worst delivery delay of the three default players was 1.5 s.
 
 **Open.** If the player has had an error at its backup while its home edge was allowed, and that edge then crashes and stays down, the default pathway is the failed one. Three of three players were still frozen after 12 s.
+A restart of the home edge at that point did not help: five of five players, after a critical error 1002, were still frozen 45 s later (three) or 90 s later (two), when the ban had expired. The test therefore requires no recovery.
 
 | Option | Result |
 |---|---|

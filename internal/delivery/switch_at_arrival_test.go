@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"errors"
 	"net/http"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/admission"
 	"github.com/segrelay/segrelay/internal/routing"
+	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
@@ -100,9 +102,30 @@ func TestSessionResumesInTheReserveOnlyWithItsPreviousVariant(t *testing.T) {
 		home := network["edge-1"]
 		home.playRendition(directory, played)
 		home.expireSessions()
-		home.requestPlaylist(directory, "high", expectedStatus)
-		network["edge-2"].requestPlaylist(directory, "high", expectedStatus)
+		for _, edge := range []*fixture{home, network["edge-2"]} {
+			var violation error
+			if status := edge.start(directory+"high/index.m3u8", transport.Request{}).finishCalls(0).Status(); status != expectedStatus {
+				if status != 200 {
+					t.Fatalf("after %s: expected status %d, got %d", played, expectedStatus, status)
+				}
+				violation = errors.New("a session that paused on low resumed with high")
+			}
+			if played == "low" {
+				testutil.ExpectFailure(t, "N191", violation)
+			}
+		}
 	}
+}
+
+func TestViewerWhoSwitchedOnAThirdEdgeKeepsItsVariant(t *testing.T) {
+	network, directory := newNetworkWithoutSwitchRoom(t)
+	home := network["edge-1"]
+	home.playRendition(directory, "low")
+	home.expireSessions()
+	network["edge-3"].handler.prober.client = &http.Client{Transport: hungTransport{}}
+	network["edge-3"].reportOtherEdges(routing.Load{})
+	network["edge-3"].playRendition(directory, "high")
+	network["edge-2"].requestPlaylist(directory, "high", 200)
 }
 
 func TestCoverageCallFollowsAForwardedSession(t *testing.T) {

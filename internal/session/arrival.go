@@ -31,17 +31,19 @@ func (s *Session) GetCoverage(requested VariantRate) Coverage {
 }
 
 func (s *Session) computeCoverage(requested VariantRate) Coverage {
-	played := s.expiredVariant
-	if s.isActive && !s.isArriving && s.reserved.IsVariant {
+	played, isPlaying := s.expiredVariant, s.isActive && !s.isArriving && s.reserved.IsVariant
+	if isPlaying {
 		played = s.reserved.GetVariantRate()
 	}
 	switch {
 	case played == VariantRate{}:
 		return CoverageUnknown
-	case requested.Rendition != played.Rendition && requested.ByteRate > played.ByteRate:
+	case requested.Rendition == played.Rendition || requested.ByteRate <= played.ByteRate:
+		return CoverageSufficient
+	case isPlaying:
 		return CoverageExceeded
 	}
-	return CoverageSufficient
+	return CoverageUnknown // The viewer may since have switched on a third edge.
 }
 
 // recordExpiredVariant updates expiredVariant. An arriving session may not have requested its own variant yet.

@@ -74,8 +74,6 @@ type Inventory struct {
 	Renditions map[string]RenditionInventory `json:"renditions,omitempty"`
 	// IsReleased is true if the writer's encoder or process has disconnected, so that a claim may succeed now.
 	IsReleased bool `json:"released,omitempty"`
-	// UnconfirmedDuration is at least the time since an origin's restart if ClaimResponse.IsUnconfirmed applies to it, and otherwise zero.
-	UnconfirmedDuration time.Duration `json:"unconfirmed_duration,omitempty"`
 	// HeldDuration is the peer.Heads.HeldDuration of a relay.
 	HeldDuration time.Duration `json:"-"`
 }

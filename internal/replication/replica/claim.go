@@ -106,7 +106,7 @@ func (r *Replica) checkClaim(streamName string, claim replication.Claim, isCheck
 		stream.lease.PostponeStart(now)
 	}
 	response := replication.ClaimResponse{
-		Inventory: r.describeStream(stream),
+		Inventory: replication.Inventory{Progress: stream.progress},
 		LateEpoch: stream.lateEpoch, IsWriterBehind: stream.lease.GetCondition(now).IsBehind(), WriterEncoder: stream.writerEncoder,
 	}
 	present, remaining := stream.progress.Epoch, stream.lease.GetRemaining(claim.Deficit, now)

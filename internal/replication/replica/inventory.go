@@ -82,8 +82,7 @@ func (r *Replica) BuildInventoryAfter(streamName string, version uint64) replica
 	if stream == nil {
 		return replication.Inventory{}
 	}
-	inventory := r.describeStream(stream)
-	inventory.IsReleased, inventory.Renditions = stream.lease.IsReleased(), map[string]replication.RenditionInventory{}
+	inventory := replication.Inventory{Progress: stream.progress, IsReleased: stream.lease.IsReleased(), Renditions: map[string]replication.RenditionInventory{}}
 	for name, rendition := range stream.renditions {
 		built, firstChangedMSN := replication.RenditionInventory{Floor: rendition.floor}, rendition.changes.findFirstChangedMSN(version)
 		for record := range rendition.segments.IterateCurrent() {

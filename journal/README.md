@@ -360,6 +360,7 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [N189: with a clock offset between two edges, the session limit ends both sessions, or the newer one](n189-session-limit-with-clock-offset.md)
 - [N190: the default audio rendition stops after a takeover by an encoder without audio](n190-default-audio-stops-after-takeover.md)
 - [N191: a viewer got 410 for the variant that it was playing](n191-stale-variant-refuses-viewer.md)
+- [N192: a redirected viewer gets 410 for the variant that it is playing](n192-redirected-viewer-is-refused.md)
 - [K1: one MSN named two segments when every holder was unreachable](k1-msn-used-twice.md)
 - [K2: saved segments got 404 after forks and below holes](k2-saved-segments-get-404.md)
 - [K3: a restarted edge listed only nine segments](k3-restarted-edge-lists-nine-segments.md)

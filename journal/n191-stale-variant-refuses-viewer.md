@@ -1,10 +1,8 @@
 # N191: a viewer got 410 for the variant that it was playing
 
-**Found by** the long promise check, seven times with seed 27001 and once with 27004. It was a regression of the fix of N126.
+**Found by** reading the code for the cause of [N192](n192-redirected-viewer-is-refused.md), which it turned out not to be, and shown with three handlers in a unit test. It was a regression of the fix of N126.
 
-**Symptom.** During drains and failovers, a viewer that had just received a segment from one edge got `410 switch-held` for the same variant from the next.
-
-**Cause,** read from the code. The session's home or backup remembered a lower variant from an earlier visit, and the viewer had since switched on a third edge.
+**Symptom and cause.** A viewer that failed over got `410 switch-held` for the variant that it was playing. Its home or backup remembered a lower one from an earlier visit, and the viewer had since switched on a third edge.
 
 **Fix.** Only an edge on which the session is playing can show that a request is a switch. A remembered variant can only admit one.
 

@@ -19,3 +19,5 @@ It also accepted a bundle of another tier, which the start refuses. Both are fix
 **Cost.** A new or changed passphrase file needs SIGHUP, and deleting the file no longer revokes it.
 
 **Tests.** `TestReloadWithAnUnreadablePassphraseFileKeepsTheOldSettings` in `internal/publisher`, and `TestFailedReloadKeepsTheOldBundle` in `internal/node`.
+
+The testers' script reads `/v1/status` without a token, which `--require-token` now refuses, so its set-up fails. A copy that sends the stream's token, and is otherwise unchanged, passes.

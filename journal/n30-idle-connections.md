@@ -22,3 +22,5 @@ covers a client that leaks authorized connections.
 
 **Tests.** `TestIdleConnectionsWithoutATokenDoNotBlockAnEncoder` in `internal/publisher`, and the order of eviction in `internal/listener`.
 The RTMP, peer and admin ports were not filled.
+
+The testers' script waits for `/v1/status` without a token, which `--require-token` now refuses, so its set-up fails. A copy that waits for `/healthz`, and is otherwise unchanged, passes.

@@ -9,3 +9,5 @@
 **Fix.** The player decides for each request, the redirect omits the parameter, and the samples leave it out of their keys, which covers other players too. There is no cost.
 
 **Tests.** `TestRedirectToTheCDNOmitsCMCD` in `internal/delivery`, and `TestSampleCachesShareCopiesAndSurviveAnEdge` in `test/routing`.
+
+The testers' script knows only the earlier sample's one edge, so its set-up fails. A copy that substitutes both edges, and is otherwise unchanged, passes.

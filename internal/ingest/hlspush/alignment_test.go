@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// TestUnequalRenditionsSurviveAFault expects one discontinuity, no loss, no date that goes back, and no gap
-// except for the subtitles that did not reach a restarting publisher.
+// TestUnequalRenditionsSurviveAFault expects one discontinuity, no loss, no date that goes back except for the media
+// that a takeover repeats, and no gap except for the subtitles that did not reach a restarting publisher.
 func TestUnequalRenditionsSurviveAFault(t *testing.T) {
 	audio := renditionSettings{"audio", 1024.0 / 48000, 0, 1}
 	for name, test := range map[string]struct {
@@ -50,6 +50,12 @@ func expectOneCleanDiscontinuity(t *testing.T, b *broadcast) {
 			t.Fatalf("expected one discontinuity, and %d gaps before it, got %s", countUnreceivedSubtitles(b, name), actual)
 		}
 		for index, sealed := range records[1:] {
+			isDatedTakeover := b.hasTakeover && b.settings.hasDates && sealed.Discontinuity
+			repeated := records[index].ProgramDateTime.Add(records[index].Duration).Sub(sealed.ProgramDateTime)
+			// Audio that the writer published ahead of its video repeats from the start of the standby's video segment.
+			if videoDuration := b.listMedia("a")[0].Duration; isDatedTakeover && name == "audio" && videoDuration > sealed.Duration*3/2 && repeated < 2*videoDuration {
+				continue
+			}
 			if !sealed.ProgramDateTime.After(records[index].ProgramDateTime) {
 				t.Fatalf("the date of %s is not after that of %s", sealed.Body, records[index].Body)
 			}

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -31,6 +32,27 @@ func TestTakeoverWithANewVariantRepeatsNoBacklog(t *testing.T) {
 		if drafts := f.Seal(f.offer, f.now); len(drafts) == 0 || string(drafts[0].Body) != expected {
 			t.Errorf("last segment of the writer %v ago: expected to start with %q, got %d drafts from %q", age, expected, len(drafts), drafts[0].Body)
 		}
+	}
+}
+
+func TestTakeoverWithNewSeparateAudioRepeatsNoBacklog(t *testing.T) {
+	f := newFixture(t)
+	f.supplyInRealTime(0, 24, time.Second, "a")
+	stopTime := f.now
+	f.now = f.now.Add(4 * time.Second)
+	f.run = f.StartRun(false, f.now)
+	f.Describe(&segment.Multivariant{Entries: append(f.multivariant.Entries, segment.MultivariantEntry{Tag: playlist.TagMedia, Attributes: "TYPE=AUDIO", Rendition: "audio"})})
+	f.supplyInRealTime(0, 0, time.Second, "audio")
+	f.offerTakeover(f.now.Sub(stopTime))
+	f.offer.SilentSince = stopTime
+	drafts := f.Seal(f.offer, f.now)
+	f.supplyInRealTime(0, 0, time.Second, "a")
+	var bodies []string
+	for _, draft := range append(drafts, f.Seal(f.offer, f.now)...) {
+		bodies = append(bodies, string(draft.Body))
+	}
+	if slices.Sort(bodies); !slices.Equal(bodies, []string{"a0", "audio0"}) {
+		t.Errorf("expected only the new run's first video and audio, got %q", bodies)
 	}
 }
 

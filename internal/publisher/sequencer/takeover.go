@@ -46,7 +46,7 @@ func (s *Sequencer) prepareTakeover(previous *segment.Record, grant Grant, now t
 	if audio := s.listLeadingMedia(typeAudio); len(audio) > 0 && (len(leading) == 0 || audio[len(audio)-1].IngestedAt.Sub(leading[len(leading)-1].IngestedAt) > maxLag) {
 		leadingType, leading = typeAudio, audio
 	}
-	leading = s.prependEarlierMedia(s.prependEarlierMedia(leading, leadingType), typeAudio)
+	leading = s.prependEarlierMedia(leading, leadingType)
 	lastVideoAt, shownUntil := s.findShownTime(previous, grant, leadingType, maxLag, now)
 	if len(leading) == 0 || leading[0].IngestedAt.Add(-leading[0].Duration).After(shownUntil) {
 		return
@@ -62,7 +62,7 @@ func (s *Sequencer) prepareTakeover(previous *segment.Record, grant Grant, now t
 	age := shownUntil.Sub(last.IngestedAt)
 	hasStopped := age > interval || !last.HasMoreParts && age > 2*last.getPartTarget()
 	if run.JoinParts == nil {
-		start = s.skipEarlierDates(leading, run, s.findSegmentStart(leading, run, start))
+		start = s.findSegmentStart(leading, run, start)
 	} else if !hasStopped {
 		start = s.limitToQueuedParts(run, start)
 	}
@@ -137,10 +137,16 @@ func (s *Sequencer) listLeadingMediaBefore(selectedType mediaType, limit *queued
 	return leading
 }
 
-// prependEarlierMedia extends leading, whose track may be new, with what the tracks of selectedType hold from before its start.
-func (s *Sequencer) prependEarlierMedia(leading []*queuedMedia, selectedType mediaType) []*queuedMedia {
+// prependEarlierMedia extends leading, whose track may be new, with the video and audio that any track holds from before
+// its start. It prefers leadingType.
+func (s *Sequencer) prependEarlierMedia(leading []*queuedMedia, leadingType mediaType) []*queuedMedia {
 	for len(leading) > 0 {
-		earlier := s.listLeadingMediaBefore(selectedType, leading[0])
+		var earlier []*queuedMedia
+		for _, selectedType := range []mediaType{leadingType, typeVideo, typeAudio} {
+			if earlier = s.listLeadingMediaBefore(selectedType, leading[0]); len(earlier) > 0 {
+				break
+			}
+		}
 		if len(earlier) == 0 {
 			break
 		}
@@ -185,23 +191,6 @@ func (s *Sequencer) findSegmentStart(queue []*queuedMedia, run *Run, mediaTime t
 func (s *Sequencer) leavesDateHole(media *Media, mediaTime time.Duration) bool {
 	head := s.tracks[media.Rendition].head
 	return head != nil && !media.ProgramDateTime.IsZero() && media.ProgramDateTime.Add(mediaTime-media.Start).Sub(getEndDate(head)) > maxDateHole
-}
-
-// skipEarlierDates returns start, or the end of that segment of leading if a track's next whole segment would otherwise
-// not have a later date from the encoder than its head. Audio in shorter segments than the video needs that.
-func (s *Sequencer) skipEarlierDates(leading []*queuedMedia, run *Run, start time.Duration) time.Duration {
-	hasEarlierDate := func(current *track) bool {
-		return current.mediaType.isAudioOrVideo() && current.head != nil && slices.ContainsFunc(current.queue, func(queued *queuedMedia) bool {
-			isKept := queued.Run == run && !queued.isPart() && queued.getMidpoint() >= start
-			return isKept && !queued.ProgramDateTime.IsZero() && !queued.ProgramDateTime.After(current.head.ProgramDateTime)
-		})
-	}
-	for _, queued := range leading {
-		if queued.Run == run && queued.Start == start && slices.ContainsFunc(s.listTracks(), hasEarlierDate) {
-			return queued.getEnd()
-		}
-	}
-	return start
 }
 
 // limitToQueuedParts returns the latest media time up to start at which every running track of run can join its parts.

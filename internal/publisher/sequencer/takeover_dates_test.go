@@ -1,8 +1,11 @@
 package sequencer
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 func TestRepeatedMediaDoesNotMoveTheDatesAhead(t *testing.T) {
@@ -18,6 +21,27 @@ func TestRepeatedMediaDoesNotMoveTheDatesAhead(t *testing.T) {
 		f.offer.Heads["a"] = head
 		if actual := f.Seal(f.offer, f.now)[0].Record.ProgramDateTime.Sub(startDate); actual != expected {
 			t.Errorf("overlap of %v: expected a date error of %v, got %v", overlap, expected, actual)
+		}
+	}
+}
+
+func TestTakeoverOmitsNothingWhateverTheDatesOfTheStandby(t *testing.T) {
+	for _, clockOffset := range []time.Duration{-time.Hour, -1500 * time.Millisecond, -time.Second, 0} {
+		f := newFixture(t)
+		startDate := f.now
+		for index := range 5 {
+			f.now = f.now.Add(time.Second)
+			start := time.Duration(index) * time.Second
+			media := Media{Run: f.run, Rendition: "a", Start: start, Duration: time.Second, Body: fmt.Append(nil, "a", index), IngestedAt: f.now}
+			media.ProgramDateTime = startDate.Add(start + clockOffset)
+			testutil.Must(t, f.Append(media, f.now))
+		}
+		f.offerTakeover(2 * time.Second)
+		head := f.offer.Heads["a"]
+		head.ProgramDateTime = startDate.Add(2 * time.Second)
+		f.offer.Heads["a"] = head
+		if actual := string(f.Seal(f.offer, f.now)[0].Body); actual != "a3" {
+			t.Errorf("clock offset %v: expected a3 after the writer's a2, got %s", clockOffset, actual)
 		}
 	}
 }

@@ -90,10 +90,31 @@ func (l *Ledger) Record(added Segment) {
 		if fitsDeclared {
 			rendition.declaredSize = added.DeclaredSize
 		}
-		reservedBytes := max(slices.Max(rendition.recentSizes), rendition.declaredSize) * int64(l.windowSegments)
-		stream.localBytes += reservedBytes - rendition.reservedBytes
-		rendition.reservedBytes = reservedBytes
+		l.updateReservation(stream, rendition)
 	})
+}
+
+// RevokeSize lowers the reservation of revoked's rendition to what its segments below revoked.Size need.
+func (l *Ledger) RevokeSize(revoked Segment) {
+	l.updateStream(revoked.Stream, func(stream *streamAccount) {
+		if rendition := stream.renditions[revoked.Rendition]; rendition != nil {
+			rendition.recentSizes = slices.DeleteFunc(rendition.recentSizes, func(size int64) bool { return size >= revoked.Size })
+			if rendition.declaredSize >= revoked.Size {
+				rendition.declaredSize = 0
+			}
+			l.updateReservation(stream, rendition)
+		}
+	})
+}
+
+func (l *Ledger) updateReservation(stream *streamAccount, rendition *renditionAccount) {
+	peakSize := rendition.declaredSize
+	for _, size := range rendition.recentSizes {
+		peakSize = max(peakSize, size)
+	}
+	reservedBytes := peakSize * int64(l.windowSegments)
+	stream.localBytes += reservedBytes - rendition.reservedBytes
+	rendition.reservedBytes = reservedBytes
 }
 
 // ReleaseRendition ends the reservation of a rendition whose segments have been deleted.

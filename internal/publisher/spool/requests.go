@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/budget"
 	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/replication/lease"
 	"github.com/segrelay/segrelay/internal/replication/protocol"
@@ -141,8 +142,8 @@ func (c *Client) sendUpload(s *stream, origin *originLink, upload writer.Upload)
 			if c.ledger.ExceedsReported(s.name) {
 				c.options.Logger.Warn("a segment exceeded window.max_bytes and was published; the next one of its size will be refused",
 					"origin", upload.Origin, "stream", s.name, "rendition", upload.Segment.Rendition, "msn", upload.Segment.MSN)
-				// The reservation came from an outdated report. Without it, the encoder's next segment is judged by the origins' figures.
-				c.ledger.ReleaseRendition(s.name, upload.Segment.Rendition)
+				// The reservation came from an outdated report. Without it, the next segment of that size is judged by the origins' figures.
+				c.ledger.RevokeSize(budget.Describe(upload.Segment))
 			}
 		}
 		s.writer.FinishUpload(upload, response, time.Now())

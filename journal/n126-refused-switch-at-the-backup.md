@@ -8,7 +8,7 @@ edges limited to 24 Mbit/s carried 94 Mbit/s together instead of 72, and a crash
 **Fix.** A session remembers its variant after its idle timeout. If an arriving session requests a higher or unknown one that a switch would not get, the edge asks the session's other listed edge, in the new call `coverage`.
 That edge relays the call if it has forwarded the session. The request gets 410 only if an edge knows a lower variant of the session and none knows one as high. An edge that is down or does not answer counts as a failover.
 
-That rule refused watching viewers, and [N191](n191-stale-variant-refuses-viewer.md) narrowed it to a lower variant that is playing at present.
+That rule refused watching viewers, and [N191](n191-stale-variant-refuses-viewer.md) limits it to variants after which the viewer cannot have played elsewhere.
 
 **Rejected.** Deciding from the load reports alone would refuse a viewer who has lost only its own path to a healthy edge. Telling the backup of each refusal would cost a call even for players that never retry.
 

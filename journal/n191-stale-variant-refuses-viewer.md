@@ -1,11 +1,18 @@
-# N191: a viewer got 410 for the variant that it was playing
+# N191: a remembered variant refused a viewer, and without it a resumed session took the reserve
 
-**Found by** reading the code for the cause of [N192](n192-redirected-viewer-is-refused.md), which it turned out not to be, and shown with three handlers in a unit test. It was a regression of the fix of N126.
+**Found by** reading the code for the cause of [N192](n192-redirected-viewer-is-refused.md), and shown with three handlers in a unit test. It was a regression of the fix of N126.
 
 **Symptom and cause.** A viewer that failed over got `410 switch-held` for the variant that it was playing. Its home or backup remembered a lower one from an earlier visit, and the viewer had since switched on a third edge.
 
-**Fix.** Only an edge on which the session is playing can show that a request is a switch. A remembered variant can only admit one.
+**First attempt.** Only an edge on which the session was playing could show that a request is a switch. A session that paused beyond its idle timeout could then resume with any variant, in the reserve.
 
-**Open.** A session that pauses beyond its idle timeout can again resume with any variant, in the reserve. Refusing a watching viewer is the worse error.
+**Fix.** A remembered variant counts if the viewer cannot have played a higher one since. That holds while the player keeps reloading its playlist, as a paused one does.
+After a silence it holds for 30 s on the edge of the join, if the session's URLs each lead to one edge, neither listed edge has forwarded it, and the backup answers that it has served nothing higher.
 
-**Tests.** `TestViewerWhoSwitchedOnAThirdEdgeKeepsItsVariant`, and the expected failure `TestSessionResumesInTheReserveOnlyWithItsPreviousVariant`, in `internal/delivery`.
+**Cost.** A session that may have played elsewhere still resumes with any variant, since it looks like a failover, and refusing a watching viewer is the worse error.
+If a viewer leaves its home, switches upward, and returns within 30 s while its backup has restarted and is healthy again, it is held to its earlier variant. That follows from the code and was not run.
+
+**Protocol.** The `coverage` call has the further answers 204 and 409. The previous release answers 404, which keeps a variant that is only remembered from counting.
+
+**Tests.** `TestSessionResumesInTheReserveOnlyWithItsPreviousVariant`, whose session now comes from a real join, `TestPausedPlayerThatReloadsDoesNotSwitchIntoTheReserve`,
+`TestViewerWhoSwitchedOnAThirdEdgeKeepsItsVariant` and `TestIdleSessionThatMayHavePlayedElsewhereGetsAnyVariant` in `internal/delivery`.

@@ -220,7 +220,7 @@ func (h *Handler) overflowSession(request *transport.Request, t *target, now tim
 	if _, isBlocking := findQueryValue(request.Query, "_HLS_msn"); !isBlocking {
 		request = h.addListedEnd(request, t) // The cached playlist may end before the player's.
 	}
-	// fromParameter would give the viewers of each second their own cache key, and CMCD each request.
-	location := appendQuery(settings.CDN.URL+cdnDirectory+t.stream+"/"+t.rendition+"/"+t.fileName, request, nil, "CMCD", fromParameter)
+	// fromParameter and playedParameter would give the viewers of each second their own cache key, and CMCD each request.
+	location := appendQuery(settings.CDN.URL+cdnDirectory+t.stream+"/"+t.rendition+"/"+t.fileName, request, nil, "CMCD", fromParameter, playedParameter)
 	return respond(newRedirect(appendPlayerForm(location, request)))
 }

@@ -45,6 +45,7 @@ func (h *Handler) serveJoin(request *transport.Request, streamName, subject stri
 	}
 	h.metrics.joins.Inc()
 	h.startRecord(request, stream.Name, token, true, now)
+	h.pinSession(request, token)
 
 	options := playlist.MultivariantOptions{
 		Pathways:    []playlist.Pathway{{ID: homePathway, Prefix: getSessionPrefix(request, stream.Name) + token + "/"}},

@@ -65,9 +65,14 @@ func (h *Handler) addListedEnd(request *transport.Request, t *target) *transport
 	if directives.msn > end.msn || !readListedEnd(request.Query).precedes(end) {
 		return request
 	}
-	pairs := slices.DeleteFunc(strings.Split(request.Query, "&"), func(pair string) bool { return strings.HasPrefix(pair, listedParameter+"=") })
+	return replaceQueryValue(request, listedParameter, end.String())
+}
+
+// replaceQueryValue returns a copy of request in whose query the parameter called name has value.
+func replaceQueryValue(request *transport.Request, name, value string) *transport.Request {
+	pairs := slices.DeleteFunc(strings.Split(request.Query, "&"), func(pair string) bool { return strings.HasPrefix(pair, name+"=") })
 	extended := *request
-	extended.Query = strings.Join(append(pairs, listedParameter+"="+end.String()), "&")
+	extended.Query = strings.Join(append(pairs, name+"="+value), "&")
 	return &extended
 }
 

@@ -127,8 +127,13 @@ func (h *Handler) chooseJoinRoute(request *transport.Request, isRefusedHere bool
 	}
 	join := routing.Join{ViewerZone: h.findViewerZone(request), Via: readVia(request), WaitTime: now.Sub(request.ReceivedAt), IsRefusedHere: isRefusedHere}
 	// Under a name that several edges share, the playlist's relative URIs could lead to any of them.
-	join.NeedsRedirect = strings.HasPrefix(request.Path, entryDirectory) && !strings.HasSuffix(h.settings.Load().Self.URL, "://"+request.Host)
+	join.NeedsRedirect = strings.HasPrefix(request.Path, entryDirectory) && !h.isAtOwnURL(request)
 	return h.router.RouteJoin(join)
+}
+
+// isAtOwnURL reports whether request names the host of this edge's URL.
+func (h *Handler) isAtOwnURL(request *transport.Request) bool {
+	return strings.HasSuffix(h.settings.Load().Self.URL, "://"+request.Host)
 }
 
 func (h *Handler) followJoinRoute(request *transport.Request, stream string, route routing.JoinRoute, cause reason, now time.Time) transport.Result {

@@ -129,5 +129,5 @@ func (h *Handler) moveSession(request *transport.Request, t *target, hop routing
 	t.session.Release(now)
 	t.session.Record.Load().ObserveMove(hop.Edge.Name)
 	h.metrics.redirects.Inc()
-	return newHopRedirect(h.addListedEnd(request, t), formatSessionURL(hop.Edge, t.stream, t.token)+t.rendition+"/"+t.fileName, hop.Via)
+	return newHopRedirect(h.addPlayedMSN(h.addListedEnd(request, t), t, now), formatSessionURL(hop.Edge, t.stream, t.token)+t.rendition+"/"+t.fileName, hop.Via)
 }

@@ -3,10 +3,13 @@ package delivery
 import (
 	"fmt"
 	"net/http"
+	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/routing"
+	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/session"
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -15,12 +18,42 @@ import (
 // arrival of a viewer who plays it. Before such a request takes the reserve, the edge asks what the session has played.
 const (
 	// coverageCall precedes coverageFormat: the session's token, the byte rate, whether an edge has relayed the call, and
-	// the rendition. The status is 404, 410 or 200 for the three values of session.Coverage.
+	// the rendition. The status of the answer is one of coverageStatuses.
 	coverageCall   = "coverage/"
 	coverageFormat = "%s/%d/%t/%s"
 	// maxCoverageCallCount bounds the calls in progress.
 	maxCoverageCallCount = 256
+	// playedParameter is the query parameter of a redirect that carries the result of session.Session.FindPlayedMSN.
+	playedParameter = "segrelay-played"
 )
+
+// coverageStatuses holds the HTTP status of each session.Coverage. An edge that lacks the call answers 404.
+var coverageStatuses = [...]int{
+	session.CoverageAbsent:          http.StatusNoContent,
+	session.CoverageExceededEarlier: http.StatusConflict,
+	session.CoverageUnknown:         http.StatusNotFound,
+	session.CoverageExceeded:        http.StatusGone,
+	session.CoverageSufficient:      http.StatusOK,
+}
+
+// pinSession tells the session of token, which request has just created, if only a redirect can take it to an edge that it does not list.
+func (h *Handler) pinSession(request *transport.Request, token string) {
+	if viewer := h.sessions.Find(token); viewer != nil && h.isAtOwnURL(request) && h.settings.Load().SharedURL == "" && !h.router.HasSharedURL() {
+		viewer.SetPinned()
+	}
+}
+
+// addPlayedMSN returns request, or a copy whose query tells another edge that t's viewer plays the requested variant or a higher one.
+func (h *Handler) addPlayedMSN(request *transport.Request, t *target, now time.Time) *transport.Request {
+	if rendition := h.options.Store.Rendition(t.stream, t.rendition); rendition != nil {
+		if window := rendition.Window(); window != nil {
+			if msn := t.session.FindPlayedMSN(&h.prepareWindow(rendition, window, now).media); msn != 0 {
+				return replaceQueryValue(request, playedParameter, strconv.FormatUint(msn, 10))
+			}
+		}
+	}
+	return request
+}
 
 // coverageQuery is the Request.State of a request that waits for a coverageCall. coverage is valid once done is closed.
 type coverageQuery struct {
@@ -31,14 +64,21 @@ type coverageQuery struct {
 
 // refuseSwitchAtArrival holds or refuses the request for media of a session that does not play here, if it is a switch that does not fit.
 func (h *Handler) refuseSwitchAtArrival(request *transport.Request, t *target, media *session.Media, now time.Time) (transport.Result, bool) {
+	if text, exists := findQueryValue(request.Query, playedParameter); exists {
+		msn, _ := parsePosition(text, segment.MaxMSN) // An invalid value is 0, which has no effect.
+		t.session.RecordRemoteSegment(media, uint64(msn))
+	}
 	local, mayBeSwitch := t.session.MayBeRefusedSwitch(media, now)
-	if !mayBeSwitch || readVia(request) != nil { // An edge forwards only what the viewer plays.
+	if !mayBeSwitch || readVia(request) != nil && local != session.CoverageExceeded { // A forwarded viewer may come from any edge.
 		return transport.Result{}, false
+	}
+	if _, wasForwarded := h.router.FindForwardTarget(computeSessionKey(t.token)); wasForwarded {
+		local = max(local, session.CoverageUnknown)
 	}
 	remote, wait := h.fetchCoverage(request, h.getOtherEdgeID(t.token), t.token, media.GetVariantRate(), false, now)
 	if wait.Wait != nil {
 		return wait, true
-	} else if max(local, remote) != session.CoverageExceeded {
+	} else if !max(local, remote).IsSwitch() {
 		return transport.Result{}, false
 	}
 	return h.refuseVariant(request, t, reasonSwitchHeld, now)
@@ -80,11 +120,9 @@ func (h *Handler) startCoverageQuery(edge routing.Edge, call string, now time.Ti
 	go func() {
 		defer close(query.done)
 		defer h.coverageCallCount.Add(-1)
-		switch status, _, _ := h.prober.fetchStatus(url); status {
-		case http.StatusNotFound:
-			query.coverage = session.CoverageUnknown
-		case http.StatusGone:
-			query.coverage = session.CoverageExceeded
+		status, _, _ := h.prober.fetchStatus(url)
+		if index := slices.Index(coverageStatuses[:], status); index >= 0 {
+			query.coverage = session.Coverage(index)
 		}
 	}()
 	return query
@@ -95,24 +133,22 @@ func (h *Handler) serveCoverageCall(request *transport.Request, arguments string
 	var token string
 	var requested session.VariantRate
 	var isRelayed bool
-	coverage := session.CoverageUnknown
+	coverage := session.CoverageAbsent
 	if _, err := fmt.Sscan(strings.ReplaceAll(arguments, "/", " "), &token, &requested.ByteRate, &isRelayed, &requested.Rendition); err != nil {
 		return h.refuse(request, reasonNotFound, now)
 	}
-	if targetID := h.router.FindForwardTarget(computeSessionKey(token)); targetID != 0 && !isRelayed {
+	targetID, wasForwarded := h.router.FindForwardTarget(computeSessionKey(token))
+	if targetID != 0 && !isRelayed {
 		var wait transport.Result
 		if coverage, wait = h.fetchCoverage(request, targetID, token, requested, true, now); wait.Wait != nil {
 			return wait
 		}
 	}
+	if wasForwarded {
+		coverage = max(coverage, session.CoverageUnknown)
+	}
 	if viewer := h.sessions.Find(token); viewer != nil {
-		coverage = max(coverage, viewer.GetCoverage(requested))
+		coverage = max(coverage, viewer.GetCoverage(requested, now))
 	}
-	switch coverage {
-	case session.CoverageUnknown:
-		return respond(h.responses.errors[reasonNotFound].choose())
-	case session.CoverageExceeded:
-		return respond(h.responses.errors[reasonSwitchHeld].choose())
-	}
-	return respond(h.responses.healthy)
+	return respond(newResponse(coverageStatuses[coverage], "", "no-store", nil))
 }

@@ -1,7 +1,6 @@
 package delivery
 
 import (
-	"errors"
 	"net/http"
 	"strings"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/segrelay/segrelay/internal/admission"
 	"github.com/segrelay/segrelay/internal/routing"
-	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
@@ -98,22 +96,10 @@ func TestArrivalWaitsForAHungEdgeOnlyUntilItIsReportedDown(t *testing.T) {
 
 func TestSessionResumesInTheReserveOnlyWithItsPreviousVariant(t *testing.T) {
 	for played, expectedStatus := range map[string]int{"low": 410, "high": 200} {
-		network, directory := newNetworkWithoutSwitchRoom(t)
-		home := network["edge-1"]
-		home.playRendition(directory, played)
-		home.expireSessions()
-		for _, edge := range []*fixture{home, network["edge-2"]} {
-			var violation error
-			if status := edge.start(directory+"high/index.m3u8", transport.Request{}).finishCalls(0).Status(); status != expectedStatus {
-				if status != 200 {
-					t.Fatalf("after %s: expected status %d, got %d", played, expectedStatus, status)
-				}
-				violation = errors.New("a session that paused on low resumed with high")
-			}
-			if played == "low" {
-				testutil.ExpectFailure(t, "N191", violation)
-			}
-		}
+		network, directory := newNetworkWithJoinedSession(t, transport.Request{}, played)
+		network["edge-1"].expireSessions()
+		network["edge-1"].requestPlaylist(directory, "high", expectedStatus)
+		network.findBackup(directory).requestPlaylist(directory, "high", expectedStatus)
 	}
 }
 

@@ -59,6 +59,8 @@ type Network struct {
 	edgesByName map[string]*Edge
 	edgesByID   map[EdgeID]*Edge
 	disabled    []*Edge
+	// hasSharedURL is true if several edges have one URL.
+	hasSharedURL bool
 }
 
 // NewNetwork gives each of edges, and each of their zones, a distinct ID that does not depend on their order.
@@ -66,6 +68,7 @@ func NewNetwork(edges []Edge) *Network {
 	n := &Network{zonesByName: map[string]*zone{}, edgesByName: map[string]*Edge{}, edgesByID: map[EdgeID]*Edge{}}
 	edgeIDs := assignIDs[EdgeID](edges, func(edge Edge) string { return edge.Name })
 	zoneIDs := assignIDs[ZoneID](edges, func(edge Edge) string { return edge.Zone })
+	isURLTaken := map[string]bool{}
 	for _, edge := range slices.SortedFunc(slices.Values(edges), func(a, b Edge) int { return cmp.Compare(edgeIDs[a.Name], edgeIDs[b.Name]) }) {
 		if n.zonesByName[edge.Zone] == nil {
 			n.zonesByName[edge.Zone] = &zone{name: edge.Zone, index: len(n.zones)}
@@ -74,6 +77,7 @@ func NewNetwork(edges []Edge) *Network {
 		edge.ID, edge.ZoneID, edge.zone = edgeIDs[edge.Name], zoneIDs[edge.Zone], n.zonesByName[edge.Zone]
 		edge.index, edge.zone.edges = len(edge.zone.edges), append(edge.zone.edges, &edge)
 		n.edgesByName[edge.Name], n.edgesByID[edge.ID] = &edge, &edge
+		n.hasSharedURL, isURLTaken[edge.URL] = n.hasSharedURL || isURLTaken[edge.URL], true
 		if edge.IsDisabled {
 			n.disabled = append(n.disabled, &edge)
 		}

@@ -21,6 +21,8 @@ type placement struct {
 	mu sync.Mutex
 	// target is zero while the session plays here.
 	target, alternate EdgeID
+	// wasForwarded is true once target has been set.
+	wasForwarded bool
 	// lostTarget is the Target of a LostForward that arrived at lostAt.
 	lostTarget          EdgeID
 	lostAt, requestedAt time.Time
@@ -75,15 +77,16 @@ func (r *Router) HasPlacement(key uint64) bool {
 }
 
 // FindForwardTarget returns the edge to which this one has forwarded the session with key, or 0.
-func (r *Router) FindForwardTarget(key uint64) EdgeID {
+// wasForwarded stays true after the session has left that edge.
+func (r *Router) FindForwardTarget(key uint64) (target EdgeID, wasForwarded bool) {
 	stored, exists := r.placements.byKey.Load(key)
 	if !exists {
-		return 0
+		return 0, false
 	}
 	placed := stored.(*placement)
 	placed.mu.Lock()
 	defer placed.mu.Unlock()
-	return placed.target
+	return placed.target, placed.wasForwarded
 }
 
 // LostForward is a session that was forwarded to an edge that is now reported down. The session's alternate

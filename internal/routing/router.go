@@ -250,6 +250,9 @@ func (r *Router) Update(table *Table, contact Contact, now time.Time) (hasLostEd
 // GetSelf returns this edge with its IDs.
 func (r *Router) GetSelf() Edge { return *r.current.Load().self }
 
+// HasSharedURL reports whether several edges have one URL, so that a load balancer may move a session between them.
+func (r *Router) HasSharedURL() bool { return r.current.Load().hasSharedURL }
+
 // Find returns the edge with the given ID, which may be disabled, and whether it is reported healthy.
 func (r *Router) Find(id EdgeID) (edge Edge, isHealthy, exists bool) {
 	s := r.current.Load()

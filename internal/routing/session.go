@@ -114,7 +114,7 @@ func (r *Router) forwardTo(session Session, isPlaying bool, now time.Time, filte
 
 // recordForward sends session to target. isPlaying is true if it has played here until now.
 func (r *Router) recordForward(s *snapshot, placed *placement, session Session, target *Edge, isPlaying bool) Hop {
-	placed.target, placed.alternate = target.ID, s.findAlternate(session).ID
+	placed.target, placed.alternate, placed.wasForwarded = target.ID, s.findAlternate(session).ID, true
 	if isPlaying {
 		r.departureCounts[0].Add(1)
 		session.Via = s.restartVia(session)

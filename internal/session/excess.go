@@ -23,7 +23,7 @@ func (s *Session) ReserveLowestRendition(now time.Time) bool {
 		return false
 	}
 	s.activate(&s.reserved, claim, now)
-	s.isArriving, s.hasOnlyLowest = false, true
+	s.isArriving, s.hasOnlyLowest, s.played.presentAt = false, true, now
 	return true
 }
 

@@ -29,11 +29,15 @@ func (s *Session) recordOpenedRendition(rendition string) {
 	}
 }
 
+// isFixedReload reports whether the refusal of the playlist of media would end the session's playback.
+func (s *Session) isFixedReload(media *Media) bool {
+	return s.hasFixedRendition.Load() && (slices.Contains(s.openedRenditions, media.Rendition) || s.Failover.AdoptedAt.Load() != nil)
+}
+
 // keepFixedRendition reports whether the playlist of media, which the reservation does not cover, must be served because the
 // player would end without it. The segments then have a low priority, until the reservation covers them again.
 func (s *Session) keepFixedRendition(media *Media) bool {
-	isReload := slices.Contains(s.openedRenditions, media.Rendition) || s.Failover.AdoptedAt.Load() != nil
-	if !s.hasFixedRendition.Load() || !isReload {
+	if !s.isFixedReload(media) {
 		return false
 	}
 	claim := admission.Claim{Demand: media.Demand}

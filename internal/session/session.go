@@ -56,13 +56,12 @@ type Session struct {
 	fetchableMSN uint64
 	heldUntil    time.Time
 	renditionState
-	// expiredVariant is what the session had reserved when its idle timeout last ended it. Release clears it.
-	expiredVariant VariantRate
-	buffer         playbackBuffer
-	transfers      transferTimer
-	receipts       receiptState
-	probing        probeState
-	sentBytes      byteCounter
+	played    playState
+	buffer    playbackBuffer
+	transfers transferTimer
+	receipts  receiptState
+	probing   probeState
+	sentBytes byteCounter
 	// openedRenditions holds those whose playlists a session with hasFixedRendition has received.
 	openedRenditions []string
 	// served is nil until SetServedPlaylist, which only one kind of player needs.
@@ -83,7 +82,8 @@ func (s *Session) IsActive() bool {
 func (s *Session) Release(now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.hasMoved, s.hasExpired, s.lastActiveAt, s.expiredVariant = true, false, now, VariantRate{}
+	s.hasMoved, s.hasExpired, s.lastActiveAt = true, false, now
+	s.played.presentAt, s.played.isPinned = time.Time{}, false
 	if s.isActive {
 		s.deactivate()
 	}
@@ -95,11 +95,12 @@ func (s *Session) RequestPlaylist(media *Media, now time.Time) admission.Verdict
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	media = new(s.classifyMedia(media, now))
+	s.extendPresence(media, now)
 	if !s.isActive && s.hasExpired && s.table.controller.GetStatus().SessionRoom > 0 {
 		s.lastActiveAt = now
 		return admission.Admit // A paused player keeps reloading. It is a viewer again with its next segment.
 	}
-	if s.exceedsArrivalClaim(media) {
+	if s.exceedsArrivalClaim(media, now) {
 		s.deactivate() // This is no switch: the viewer's audio, or another variant's playlist, arrived first.
 	}
 	if !s.isActive && !s.resume(media, now) {
@@ -188,6 +189,9 @@ func (s *Session) RequestSegment(media *Media, byteCount int, roundTripTime time
 		mayPrecedeVideo := media.isInAudioGroup && now.Sub(s.startedAt) <= s.getIdleTimeout()
 		s.isArriving, s.playedRendition = s.isArriving && mayPrecedeVideo, media.Rendition
 	}
+	if media.IsVariant && (isReserved || !s.isActive) {
+		s.recordPlayedSegment(media, now)
+	}
 	if retryDelay := s.sentBytes.chargeBytes(byteCount, computeByteLimit(s, media), now); retryDelay > 0 {
 		return Schedule{RetryDelay: retryDelay}
 	}
@@ -225,6 +229,9 @@ func (s *Session) activate(media *Media, claim admission.Claim, now time.Time) {
 	s.isActive, s.hasMoved, s.startedAt, s.lastActiveAt = true, false, now, now
 	s.startMSN, s.isArriving, s.isStarting = media.MSN, !claim.IsJoining, claim.IsJoining
 	s.renditionState = renditionState{claim: claim, reserved: *media, variantRequestedAt: now}
+	if claim.IsJoining {
+		s.played.presentAt = now
+	}
 }
 
 func (s *Session) deactivate() {
@@ -255,7 +262,6 @@ func (s *Session) applyTimeouts(now time.Time) {
 	}
 	if isHeld := now.Before(s.heldUntil) && s.hasNothingToFetch(); idleTime > timeout && !isHeld {
 		s.hasExpired = true
-		s.recordExpiredVariant()
 		s.deactivate()
 	}
 }

@@ -29,8 +29,8 @@ type receiptState struct {
 	// isSequential is true once a reload has promptly followed a download. wasPrompt is true if the latest request promptly followed its playlist, by requestDelay.
 	isSequential, wasPrompt bool
 	requestDelay            time.Duration
-	// hasWaited is true if a reload of any rendition has blocked since transferTimer.requested.
-	hasWaited bool
+	// hasWaited is true if a reload of any rendition has blocked since transferTimer.requested, and hasWaitedForVariant if one of a variant has.
+	hasWaited, hasWaitedForVariant bool
 	// listedAt is when a playlist first gave the session transferTimer.listedMSN.
 	listedAt time.Time
 	// timedAt is the end of the latest download whose end is known. It had rate, in bytes a second, and isLong
@@ -70,12 +70,13 @@ func (s *Session) inferReceiptFromSegment(media *Media, now time.Time) {
 		hasReloaded := r.isRecorded
 		s.recordReceipt(now)
 		wasDownloading := r.wasPrompt && media.MSN <= t.listedMSN && now.Sub(r.listedAt) > r.requestDelay+maxRequestDelay
-		if !hasReloaded && media.PartDuration == 0 && (wasDownloading || r.isSequential || t.wasBehind && s.isStarting) {
+		followsDownload := !r.hasWaitedForVariant && (r.isSequential || t.wasBehind && s.isStarting) // Otherwise it follows the encoder.
+		if !hasReloaded && media.PartDuration == 0 && (wasDownloading || followsDownload) {
 			s.timeDownload(now)
 		}
 		t.wasBehind = t.wasBehind || media.PartDuration == 0 && s.isOverdue(now)
 	}
-	r.hasWaited = false
+	r.hasWaited, r.hasWaitedForVariant = false, false
 	r.isRecorded, r.wasPrompt, r.requestDelay = false, isPrompt, now.Sub(r.listedAt)
 }
 
@@ -90,7 +91,7 @@ func (s *Session) isOverdue(now time.Time) bool {
 // ends. Others send it together with the segment's request, or on a timer.
 func (s *Session) inferReceiptFromReload(media *Media, now time.Time) {
 	t, r := &s.transfers, &s.receipts
-	if r.isRecorded || t.isDistant() || media.Rendition != t.requested.Rendition || media.MSN != t.requested.MSN || t.requested.PartDuration > 0 {
+	if r.hasWaitedForVariant = true; r.isRecorded || t.isDistant() || media.Rendition != t.requested.Rendition || media.MSN != t.requested.MSN || t.requested.PartDuration > 0 {
 		return
 	}
 	elapsed := now.Sub(t.getTransferStart())

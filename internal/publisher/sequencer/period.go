@@ -120,6 +120,7 @@ func (s *Sequencer) startPeriod(first *Media) {
 			current.recordLateness(latestStart - present.Start) // Its first batch may have arrived before any other media.
 		}
 	}
+	s.closeWithdrawnSegments(run)
 	s.clearEnd()
 	s.periodCount++
 	s.periods = appendBounded(s.periods, &period{

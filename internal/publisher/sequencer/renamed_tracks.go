@@ -41,3 +41,15 @@ func (s *Sequencer) getReplacementMSN(owner *track, target *period) uint64 {
 	}
 	return replaced.nextMSN
 }
+
+// closeWithdrawnSegments ends, with an empty part, the open segment of each track that run has left out of the ladder. Its
+// viewers are redirected at once, and would otherwise skip that segment, which only its first gap would close.
+func (s *Sequencer) closeWithdrawnSegments(run *Run) {
+	for _, current := range s.listTracks() {
+		if _, isDeclared := s.declaredTypes[current.name]; !isDeclared && current.next.Part > 0 && len(current.queue) == 0 && current.period != nil && current.period.run != run {
+			head := current.head
+			closing := &Media{Run: current.period.run, Start: current.end, Part: current.next.Part, PartTarget: head.PartTarget, IngestedAt: head.IngestedAt}
+			s.sealLaterPart(current, closing, current.period, head.IngestedAt)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"fmt"
 	"maps"
 	"testing"
 	"time"
@@ -60,6 +61,44 @@ func TestRenamedTracksContinueAboveThoseThatTheyReplace(t *testing.T) {
 			if actual, lastMSN := firstMSNs[test.prefix+suffix], replacedHeads["b"+suffix].MSN; actual <= lastMSN {
 				t.Errorf("%+v: expected %s to start above MSN %d, got %d", test, test.prefix+suffix, lastMSN, actual)
 			}
+		}
+	}
+}
+
+func TestRenameClosesTheOpenSegmentOfTheOldName(t *testing.T) {
+	f := newFixture(t)
+	testutil.Must(t, f.appendParts(0, 1, 2))
+	opened := f.Seal(f.offer, f.now)[2]
+	f.restartWithVariants("new")
+	f.supplyInRealTime(0, 0, time.Second, "new")
+	msn := opened.Position.MSN
+	f.expectSealed(fmt.Sprintf("%d.1= %d.0=new0", msn, msn+1), "")
+	if closing := f.sealed[0]; closing.Record.Rendition != "a" || closing.HasMoreParts || !closing.IsPart() || closing.Record.Duration != 0 {
+		t.Errorf("expected an empty last part of rendition a, got %+v", closing)
+	}
+}
+
+func TestVariantReturnsWithTheMSNsOfASiblingThatHadShorterSegments(t *testing.T) {
+	for _, middleCount := range []int{3, 8, 20, 40} {
+		f, heads := newFixture(t), map[string]segment.Record{}
+		publishRun := func(segmentCount int, duration time.Duration, names ...string) {
+			entries := []segment.MultivariantEntry{{Tag: playlist.TagMedia, Attributes: "TYPE=AUDIO", Rendition: "audio"}}
+			for _, name := range names {
+				entries = append(entries, segment.MultivariantEntry{Tag: playlist.TagStreamInf, Attributes: "BANDWIDTH=1", Rendition: name})
+			}
+			f.run = f.StartRun(false, f.now)
+			f.Describe(&segment.Multivariant{Entries: entries})
+			for index := range segmentCount {
+				f.supplyInRealTime(index, index, duration, append(names, "audio")...)
+				for _, draft := range f.Seal(f.offer, f.now) {
+					heads[draft.Record.Rendition] = draft.Record
+				}
+			}
+		}
+		publishRun(5, 2*time.Second, "low", "high")
+		publishRun(middleCount, time.Second, "low")
+		if publishRun(5, 2*time.Second, "low", "high"); heads["low"].MSN != heads["high"].MSN || heads["high"].Kind != segment.KindMedia {
+			t.Errorf("after %d short segments: expected media with one MSN in both variants, got %d and %d", middleCount, heads["low"].MSN, heads["high"].MSN)
 		}
 	}
 }

@@ -24,6 +24,9 @@ func (t *track) isSiblingOf(other *track) bool {
 	if t == other || t.mediaType != other.mediaType || !t.mediaType.isAudioOrVideo() {
 		return false
 	}
+	if t.head != nil && (t.head.IsWithdrawn() || t.suppliedRun != other.suppliedRun) && slices.Contains(t.siblings, other) {
+		return true // The run of other lacks t, so its durations say nothing about t.
+	}
 	var distance uint64
 	if t.isOpen() && other.head != nil { // The end of an earlier broadcast says nothing about this one.
 		distance = max(t.head.MSN, other.head.MSN) - min(t.head.MSN, other.head.MSN)

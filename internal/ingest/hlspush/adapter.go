@@ -143,7 +143,7 @@ func (a *Adapter) CompletePlaylist(upload Upload, parsed Playlist, now time.Time
 	}
 	a.listedAt = now
 	received := *parsed.listing
-	received.order, received.receivedAt = upload.order, now
+	received.order, received.receivedAt, received.readDelay = upload.order, now, upload.queueDelay
 	if owner.getHistory() == nil && !a.queuedAt.IsZero() && now.Sub(a.dequeuedAt) < maxArrivalError {
 		received.queueDelay = now.Sub(a.queuedAt)
 	}
@@ -162,7 +162,7 @@ func (a *Adapter) CompletePlaylist(upload Upload, parsed Playlist, now time.Time
 // HasPendingEntries reports whether a listed segment or part may still be appended.
 func (a *Adapter) HasPendingEntries() bool {
 	for _, owner := range a.sources {
-		if owner.successor != nil || slices.ContainsFunc(owner.histories, func(current *history) bool { return current.floor <= current.getLastNumber() || current.open != nil }) {
+		if owner.successor != nil || owner.tie != nil || slices.ContainsFunc(owner.histories, func(current *history) bool { return current.floor <= current.getLastNumber() || current.open != nil }) {
 			return true
 		}
 	}
@@ -211,10 +211,12 @@ func (a *Adapter) advanceSources(now time.Time) (err error) {
 		if held := owner.successor; held != nil && (a.isDraining || now.Sub(held.receivedAt) > held.entries[0].duration*3/2) {
 			owner.mergeSuccessor()
 		}
+		owner.reviewTie(&a.files, a.isDraining, now)
 		owner.discardRejectedBodies(&a.files)
 		owner.reviewCandidate(&a.files, now)
 		if current := owner.getHistory(); current != nil {
 			a.assignRun(owner, current)
+			a.pairSupersededEntries(owner, now)
 			a.pairEntries(owner, current, now)
 		}
 	}

@@ -51,6 +51,10 @@ type file struct {
 	needsNoReport bool
 	// isOverdue is true for the first upload of a path that began more than duplicateTimeout after its entry was paired.
 	isOverdue bool
+	// replacedAt is the completion of other bytes that were waiting for their entry when this file replaced them, or zero.
+	replacedAt time.Time
+	// isFromCurrentProcess is true if the end of a tie has shown that no rejected process sent it.
+	isFromCurrentProcess bool
 }
 
 // fileStore holds the newest unconsumed body of each path.
@@ -146,6 +150,7 @@ func (s *fileStore) complete(upload Upload, data []byte, now time.Time) {
 		}
 		if previous.checksum != stored.checksum && !previous.isResource {
 			s.reportUnused(replaced, "another upload replaced it")
+			previous.replacedAt, stored.replacedAt = now, previous.completedAt // Either may stay.
 		}
 		if replaced == stored {
 			return

@@ -41,6 +41,8 @@ type entry struct {
 	// an upload that would show the body to be another's.
 	resourceError error
 	isSettling    bool
+	// waitingBody is its body while resourceError is set.
+	waitingBody *file
 	// outage is set by repairOutageSegment.
 	outage sequencer.Outage
 
@@ -68,7 +70,7 @@ type entryResources struct {
 
 // release marks the entry as appended or skipped, and frees its bytes.
 func (e *entry) release() {
-	e.state, e.body, e.partBodies, e.resources, e.dateRanges = stateDone, nil, nil, entryResources{}, nil
+	e.state, e.body, e.waitingBody, e.partBodies, e.resources, e.dateRanges = stateDone, nil, nil, nil, entryResources{}, nil
 }
 
 // update applies a later listing of e.
@@ -202,6 +204,7 @@ func (h *history) raiseFloor(number uint64) {
 
 // merge adds the entries of received that the history does not have. Listings may arrive in any order.
 func (h *history) merge(received *listing) {
+	defer h.updateClock(received)
 	if len(h.entries) == 0 || received.getLastNumber() > h.getLastNumber() {
 		h.playlistTags, h.holdBack = slices.Concat(received.playlistTags, h.findHeaderTags(received)), received.holdBack
 		h.listedCount, h.lastOrder = len(received.entries), max(h.lastOrder, received.order)

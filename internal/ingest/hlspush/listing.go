@@ -36,6 +36,8 @@ type listing struct {
 	receivedAt                           time.Time
 	// queueDelay is how long before receivedAt the encoder may have written it.
 	queueDelay time.Duration
+	// readDelay is how long before receivedAt its upload arrived.
+	readDelay time.Duration
 }
 
 // listedEntry is a playlist entry with its URIs resolved to upload paths.

@@ -42,6 +42,7 @@ type process struct {
 	isContinuation bool
 	// mayBeStandby is true if it may be the encoder of the restored Snapshot.Standby.
 	mayBeStandby bool
+	clock        encoderClock
 }
 
 // dateRun gives started the age of p, so that an operator's end applies to p however often it returns.
@@ -80,13 +81,17 @@ func (p *process) useFile(used *file) {
 
 // measureLead returns how much earlier received arrived than the live encoder of h would send it.
 func (h *history) measureLead(received *listing) time.Duration {
-	lead := h.measureInterval(h.getLastNumber()+1, received.getLastNumber()+1) - received.receivedAt.Sub(h.getLastEntry().listedAt)
-	if received.open != nil {
-		for _, part := range received.open.parts {
-			lead += part.duration
+	return h.measureInterval(h.getLastNumber()+1, received.getLastNumber()+1) - received.receivedAt.Sub(h.getLastEntry().listedAt) + received.measureOpenParts()
+}
+
+// measureOpenParts returns the duration of the parts after the last segment of l.
+func (l *listing) measureOpenParts() (duration time.Duration) {
+	if l.open != nil {
+		for _, part := range l.open.parts {
+			duration += part.duration
 		}
 	}
-	return lead
+	return duration
 }
 
 // findContinuedHistory returns the superseded history that received continues rather than the current one, or nil.
@@ -94,13 +99,21 @@ func (h *history) measureLead(received *listing) time.Duration {
 func (s *source) findContinuedHistory(received *listing, withCurrent comparison, files *fileStore) (found *history) {
 	current := s.getHistory()
 	fitsCurrent := !withCurrent.isUnrelated() && !withCurrent.hasConflict && !withCurrent.isRestart()
-	// A listing that does not advance fits until its body arrives, which is often a moment later.
-	if fitsCurrent && withCurrent.advances && !current.isOvertakenBy(received, files) {
+	if rival := s.findRival(received, files); rival != nil && !compareListing(rival, received, files).hasConflict {
+		advances := current.isAdvancedBy(received)
+		isFarBehind := rival.process.isReported && received.getLastNumber()+maxReorderedCount < current.getLastNumber()
+		if !fitsCurrent || isFarBehind || !advances && withCurrent.hasChangedBody || advances && current.yieldsTo(rival, received, files) {
+			return rival
+		}
+	}
+	// A listing that goes back fits until its body arrives, which is often a moment later.
+	if fitsCurrent && !withCurrent.regresses && !current.isOvertakenBy(received, files) {
 		return nil
 	}
 	for _, candidate := range s.superseded {
 		compared, lead := compareListing(candidate, received, files), candidate.measureLead(received).Abs()
-		isTimely := lead < candidate.getLastEntry().duration*3/4
+		// Time in the listen backlog can make another process's listing look timely.
+		isTimely := lead < candidate.getLastEntry().duration*3/4 && (received.readDelay == 0 || !candidate.isTooEarly(received))
 		addsParts := received.open != nil && !compared.regresses && isTimely
 		continues := (compared.advances && len(received.entries) > 1 || addsParts) && !compared.hasConflict && !compared.hasShrunk && !candidate.isEnded
 		wasPaused := !fitsCurrent && compared.lacksReupload && received.getFirstNumber() > candidate.process.first.firstListing.getFirstNumber()
@@ -130,7 +143,11 @@ func (h *history) isOvertakenBy(received *listing, files *fileStore) bool {
 // resumeProcess applies received, which continues the superseded history continued.
 func (s *source) resumeProcess(continued *history, received *listing, files *fileStore) {
 	current := s.getHistory()
-	if (current.process.hasReturned || current.run.followsEnd) && !current.isEnded && received.receivedAt.Sub(current.getLastEntry().listedAt) < 2*max(s.targetDuration, time.Second) {
+	timeout := 2 * max(s.targetDuration, time.Second)
+	hasReplacedIt := current.process.clock.arrivedAt.Sub(continued.getLastEntry().listedAt) > timeout
+	isLive := received.getArrivalTime().Sub(current.getLastEntry().listedAt) < timeout
+	if (current.process.hasReturned || current.run.followsEnd || hasReplacedIt) && !current.isEnded && isLive {
+		current.process.hasReturned = current.process.hasReturned || hasReplacedIt
 		s.rejectListing(continued, received, files)
 		return
 	}
@@ -142,6 +159,7 @@ func (s *source) resumeProcess(continued *history, received *listing, files *fil
 	}
 	resumed.process = continued.process
 	resumed.process.hasReturned = true
+	resumed.updateClock(received)
 }
 
 // rejectListing adds received to continued, a superseded history, without publishing its segments.
@@ -169,12 +187,15 @@ func (a *Adapter) findRejectedHistory(owner *source, now time.Time) *history {
 // keeps the source may reach their names later.
 func (s *source) discardRejectedBodies(files *fileStore) {
 	for _, other := range s.superseded {
-		for _, listed := range other.entries[max(0, len(other.entries)-maxRejectedCount):] {
+		for index, listed := range slices.Backward(other.entries) {
+			if index < len(other.entries)-maxRejectedCount && other.getLastEntry().listedAt.Sub(listed.listedAt) > settleDelay {
+				break
+			}
 			if !other.process.isReported || listed.isPaired {
 				continue
 			}
 			discard := func(paths []string, maxLead time.Duration) {
-				if body := files.files[files.resolvePath(paths)]; body != nil && !body.isResource && listed.listedAt.Sub(body.completedAt) < maxLead && !isLateBody(listed, body) {
+				if body := files.files[files.resolvePath(paths)]; body != nil && !body.isResource && !body.isFromCurrentProcess && listed.listedAt.Sub(body.completedAt) < maxLead && !isLateBody(listed, body) {
 					files.remove(body.path)
 				}
 			}

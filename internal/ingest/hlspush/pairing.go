@@ -62,16 +62,34 @@ func (a *Adapter) findBody(current *history, pending *entry, now time.Time) *fil
 }
 
 func (a *Adapter) pairEntry(owner *source, current *history, pending *entry, now time.Time) {
-	body := a.findBody(current, pending, now)
-	if body == nil {
-		return
+	if body := a.findBody(current, pending, now); body != nil {
+		a.pairBody(owner, current, pending, body, now)
 	}
+}
+
+// pairSupersededEntries pairs the entries of closed histories that were waiting to see whether another process had replaced
+// their initialization section. One has appeared, so they get their own.
+func (a *Adapter) pairSupersededEntries(owner *source, now time.Time) {
+	for _, closed := range owner.histories[:len(owner.histories)-1] {
+		for _, pending := range closed.listEntriesBefore(closed.getLastNumber() + 1) {
+			if pending.state != statePending || !errors.Is(pending.resourceError, errReplaced) || pending.awaitedKeys != nil {
+				continue
+			}
+			body, section := pending.waitingBody, a.files.files[a.files.resolvePath(pending.initPaths)]
+			if stored := a.files.files[body.path]; section != nil && section.order < max(body.order, pending.listedOrder) && (stored == nil || stored.checksum == body.checksum) {
+				a.pairBody(owner, closed, pending, body, now)
+			}
+		}
+	}
+}
+
+func (a *Adapter) pairBody(owner *source, current *history, pending *entry, body *file, now time.Time) {
 	if !owner.isVerified {
 		a.verifyRestoredFiles(owner, pending, body)
 	}
 	var resources entryResources
 	if resources, pending.resourceError = a.collectResources(current, pending, body, now); pending.resourceError != nil {
-		body.needsNoReport = body.needsNoReport || pending.isReported
+		body.needsNoReport, pending.waitingBody = body.needsNoReport || pending.isReported, body
 		return
 	}
 	if pending.partBodies == nil {
@@ -108,6 +126,9 @@ func (a *Adapter) computePairingDelay(current *history, pending *entry, body *fi
 	}
 	if isFromEarlierRun(a.newestRun, pending, body) || isFromLaterRun(current, pending, body) {
 		return 0, false
+	}
+	if previous := current.findEntry(pending.number - 1); current.process.hasReturned && previous != nil && body.replacedAt.After(previous.listedAt) && body.order > pending.listedOrder {
+		return 0, false // Each of two encoders has sent a body for the entry.
 	}
 	followsRunStart := current.hasJoinedLate() && body.startedAt.After(current.run.startedAt)
 	if current.restart == nil || body.order > current.firstOrder || followsRunStart {

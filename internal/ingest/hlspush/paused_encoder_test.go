@@ -1,12 +1,8 @@
 package hlspush
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"github.com/segrelay/segrelay/internal/segment"
-	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 func TestPausedEncoderThatResumesBesideItsReplacementKeepsItsSection(t *testing.T) {
@@ -30,11 +26,6 @@ func TestPausedEncoderThatResumesBesideItsReplacementKeepsItsSection(t *testing.
 	if addedCount := len(f.published["a"]) - previousCount; addedCount < 5 {
 		t.Errorf("expected at least 5 records from 5 rounds of both encoders, got %d", addedCount)
 	}
-	var violation error
-	for _, sealed := range f.published["a"] {
-		if sealed.Kind == segment.KindMedia && sealed.Init.Data[0] != sealed.Body[0] {
-			violation = fmt.Errorf("segment %s has the section %s", sealed.Body, sealed.Init.Data)
-		}
-	}
-	testutil.ExpectFailure(t, "N180", violation)
+	f.expectMatchingResources()
+	f.expectProblem("two encoders")
 }

@@ -21,6 +21,8 @@ type source struct {
 	deferred []*listing
 	// successor is a listing for which mayPrecedeAnotherProcess is true, until the next one shows its process, or nil.
 	successor *listing
+	// tie is nil unless two processes may be at the same number.
+	tie *tie
 	// candidate is a listing that is either stale or the first after a restart, or nil.
 	candidate               *listing
 	firstListedAt, listedAt time.Time
@@ -97,7 +99,10 @@ func (s *source) applyListing(received *listing, files *fileStore) {
 		return
 	case current.restart != nil && received.order < current.firstOrder:
 		return // The request began before the restart.
+	case s.holdTiedListing(received, files):
+		return
 	}
+	current = s.getHistory() // The end of a tie may have changed it.
 	comparison := compareListing(current, received, files)
 	switch continued := s.findContinuedHistory(received, comparison, files); {
 	case continued != nil:
@@ -114,13 +119,14 @@ func (s *source) applyListing(received *listing, files *fileStore) {
 		// The encoder resumed its old playlist after EXT-X-ENDLIST.
 		s.startHistory(received).raiseFloor(current.getLastNumber() + 1)
 	default:
+		mayBeFromRival := !current.isAdvancedBy(received) && s.findRival(received, files) != nil
 		current.merge(received)
 		if comparison.advances {
 			// The body that shows a second encoder may follow a listing of the first.
 			if s.candidate == nil || len(s.deferred) > 0 || received.receivedAt.Sub(s.candidate.receivedAt) > settleDelay {
 				s.candidate, s.deferred = nil, nil
 			}
-		} else if comparison.mayBeRestart() && !received.isEnded && !slices.Contains(s.deferred, s.candidate) {
+		} else if (comparison.mayBeRestart() || mayBeFromRival) && !received.isEnded && !slices.Contains(s.deferred, s.candidate) {
 			s.candidate = received
 		}
 	}
@@ -141,8 +147,13 @@ func (s *source) reviewCandidate(files *fileStore, now time.Time) {
 	case now.Sub(s.candidate.receivedAt) > candidateTimeout:
 		s.candidate = nil
 	default:
-		if compared := compareListing(s.getHistory(), s.candidate, files); compared.isRestart() && !compared.mayBeOvertaken(s.getHistory(), s.candidate, now) {
-			s.startHistory(s.candidate)
+		candidate, compared := s.candidate, compareListing(s.getHistory(), s.candidate, files)
+		isRestart := compared.isRestart() && !compared.mayBeOvertaken(s.getHistory(), candidate, now)
+		if rival := s.findRival(candidate, files); rival != nil && (isRestart || !compared.advances && compared.hasChangedBody) && !compareListing(rival, candidate, files).hasConflict {
+			s.candidate = nil
+			s.resumeProcess(rival, candidate, files)
+		} else if isRestart {
+			s.startHistory(candidate)
 		}
 	}
 }
@@ -172,6 +183,6 @@ func (s *source) startHistory(newest *listing) *history {
 		s.superseded = append(s.superseded[max(0, len(s.superseded)+1-maxSupersededCount):], previous)
 	}
 	s.histories = append(s.histories, started)
-	s.candidate, s.deferred = nil, nil
+	s.candidate, s.deferred, s.tie = nil, nil, nil
 	return started
 }

@@ -10,6 +10,8 @@ import (
 const (
 	// minQueueDelay is the wait in the accept queue from which a connection belongs to the backlog.
 	minQueueDelay = 10 * time.Millisecond
+	// minPauseDelay is the wait that shows a pause of the process, and so a new backlog. A busy machine stays below it.
+	minPauseDelay = 500 * time.Millisecond
 	// backlogResponseTimeout bounds the wait for one connection of the backlog, and backlogTimeout that for all.
 	backlogResponseTimeout = 50 * time.Millisecond
 	backlogTimeout         = 5 * time.Second
@@ -18,13 +20,14 @@ const (
 // backlogListener serves one goroutine, as http.Server.Serve needs.
 type backlogListener struct {
 	net.Listener
-	deadline time.Time
+	// deadline is when the present backlog is no longer ordered, and acceptedAt the time of the last connection.
+	deadline, acceptedAt time.Time
 	// previous is the last accepted connection if it belongs to the backlog, or nil.
 	previous *queuedConn
 }
 
-// OrderBacklog returns a listener that hands out the connections which are already queued in inner one at a time, each
-// after the previous one's response. Their requests then take effect in the order in which the clients sent them.
+// OrderBacklog returns a listener that hands out the connections which are queued in inner, now or after a pause of the process,
+// one at a time, each after the previous one's response. Their requests then take effect in the order in which the clients sent them.
 func OrderBacklog(inner net.Listener) net.Listener {
 	return &backlogListener{Listener: inner, deadline: time.Now().Add(backlogTimeout)}
 }
@@ -38,22 +41,26 @@ func (l *backlogListener) Accept() (net.Conn, error) {
 		l.previous = nil
 	}
 	socket, err := l.Listener.Accept()
-	if err != nil || time.Now().After(l.deadline) {
-		return socket, err
+	if err != nil {
+		return nil, err
 	}
-	delay := measureSilence(socket)
-	if delay < minQueueDelay {
+	delay, now := measureSilence(socket), time.Now()
+	if min(delay, now.Sub(l.acceptedAt)) >= minPauseDelay {
+		l.deadline = now.Add(backlogTimeout)
+	}
+	l.acceptedAt = now
+	if delay < minQueueDelay || now.After(l.deadline) {
 		return socket, nil
 	}
 	answered := make(chan struct{})
-	l.previous = &queuedConn{socket, l, delay, answered, sync.OnceFunc(func() { close(answered) })}
+	l.previous = &queuedConn{socket, l.deadline, delay, answered, sync.OnceFunc(func() { close(answered) })}
 	return l.previous, nil
 }
 
 // queuedConn is a connection of the backlog. markAnswered closes answered.
 type queuedConn struct {
 	net.Conn
-	owner        *backlogListener
+	deadline     time.Time
 	delay        time.Duration
 	answered     chan struct{}
 	markAnswered func()
@@ -73,7 +80,7 @@ func (c *queuedConn) Close() error {
 // for other connections, and after backlogTimeout.
 func GetQueueDelay(ctx context.Context) time.Duration {
 	if c := unwrapConn(GetConnection(ctx)); c != nil {
-		if queued, isQueued := c.Conn.(*queuedConn); isQueued && time.Now().Before(queued.owner.deadline) {
+		if queued, isQueued := c.Conn.(*queuedConn); isQueued && time.Now().Before(queued.deadline) {
 			return queued.delay
 		}
 	}

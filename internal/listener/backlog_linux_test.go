@@ -59,13 +59,11 @@ func TestBacklogOfAPausedProcessHasItsDelay(t *testing.T) {
 	client, err := net.Dial("tcp", socket.Addr().String())
 	testutil.Must(t, err)
 	defer client.Close()
-	time.Sleep(100 * time.Millisecond)
+	time.Sleep(minPauseDelay + 100*time.Millisecond)
 	accepted, err := running.Accept()
 	testutil.Must(t, err)
 	defer accepted.Close()
-	var violation error
-	if GetQueueDelay(AttachConnection(t.Context(), accepted)) == 0 {
-		violation = fmt.Errorf("a connection that waited for 100 ms has no delay after the first %s", backlogTimeout)
+	if delay := GetQueueDelay(AttachConnection(t.Context(), accepted)); delay < minPauseDelay {
+		t.Errorf("expected a delay of at least %s after the first %s, got %s", minPauseDelay, backlogTimeout, delay)
 	}
-	testutil.ExpectFailure(t, "N177", violation)
 }

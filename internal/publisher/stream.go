@@ -27,6 +27,10 @@ const (
 	idleTickInterval = time.Second
 	// maxCloseDelay bounds waitUntilClosable. It covers the download and the append of a part on a household line.
 	maxCloseDelay = 120 * time.Millisecond
+	// minPauseDuration is the interval between two ticks that shows a pause of the process, after which its encoder's
+	// connections are read for backlogReadDelay.
+	minPauseDuration = 2500 * time.Millisecond
+	backlogReadDelay = 200 * time.Millisecond
 	// snapshotRetryInterval is the delay after a failed write of the snapshot.
 	snapshotRetryInterval = time.Second
 )
@@ -78,6 +82,8 @@ type stream struct {
 	bufferedBytes   int
 	hasPendingMedia bool
 	hasPendingEnd   bool
+	// advancedAt is the time of the last advanceTimeline, and resumedAt that of the first after a pause.
+	advancedAt, resumedAt time.Time
 	// savedRevision and savedTimeline describe the last snapshot that was requested.
 	savedRevision uint64
 	savedTimeline sequencer.Snapshot
@@ -257,7 +263,7 @@ func (s *stream) advanceTimeline() (drafts []sequencer.Draft, problems []string)
 	}
 	s.timeline.IsMemoryScarce = s.publisher.heldBytes.Load() > maxHeldBytes/4*3
 	s.timeline.Tick(now)
-	if s.timeline.NeedsEpoch(now) || s.uploads.NeedsHeads(now) {
+	if !s.awaitsBacklog(now) && (s.timeline.NeedsEpoch(now) || s.uploads.NeedsHeads(now)) {
 		if grant, isGranted := s.publisher.replicator.Claim(s.name); isGranted {
 			s.uploads.ObserveGrant(grant, now)
 			s.packager.ObserveGrant(grant, now)
@@ -280,6 +286,17 @@ func (s *stream) advanceTimeline() (drafts []sequencer.Draft, problems []string)
 		wakeup.Send(s.snapshotChanged)
 	}
 	return drafts, s.timeline.TakeProblems()
+}
+
+// awaitsBacklog reports whether the process has just resumed from a pause, and may not have read all that its encoder sent
+// meanwhile. A takeover must see all of it to find where to continue. The caller holds s.mu.
+func (s *stream) awaitsBacklog(now time.Time) bool {
+	if !s.advancedAt.IsZero() && now.Sub(s.advancedAt) > minPauseDuration {
+		s.resumedAt = now
+	}
+	s.advancedAt = now
+	isReading := now.Sub(s.resumedAt) < backlogReadDelay || now.Sub(s.resumedAt) < minPauseDuration && s.uploads.IsReadingBacklog(now)
+	return isReading && !wakeup.IsClosed(s.publisher.closing)
 }
 
 // groupBySegment groups the parts of each segment, and keeps the order within a rendition. A segment that is complete at

@@ -86,3 +86,22 @@ func TestTakeoverDoesNotReplayABacklog(t *testing.T) {
 		t.Errorf("expected the segments from number 20 after the standby's, got %s", actual)
 	}
 }
+
+func TestTakeoverDoesNotReplayABurstFromAPersistentConnection(t *testing.T) {
+	first, second := newFixture(t), newFixture(t)
+	own := first.startEncoder("x", 0, "a")
+	own.run(5)
+	second.now, second.published = first.now, first.published
+	second.grantEpoch("standby")
+	second.startEncoder("y", 0, "a").run(14)
+	first.now, first.isStandby = second.now.Add(time.Second), true
+	for range 15 {
+		own.putRound() // The listener has no delay for these.
+	}
+	first.grantEpoch("primary")
+	own.run(2)
+	_, repeated, _ := strings.Cut(first.describe("a"), "ya13 | ")
+	if !strings.HasSuffix(repeated, "xa19 xa20 xa21") || strings.Contains(repeated, "xa17") {
+		t.Errorf("expected the segments from number 18 or 19 after the standby's, got %s", repeated)
+	}
+}

@@ -64,6 +64,9 @@ func (a *Adapter) ObserveQueueDelay(upload Upload, delay time.Duration) Upload {
 	return upload
 }
 
+// IsReadingBacklog reports whether more uploads from the listen backlog may follow.
+func (a *Adapter) IsReadingBacklog(now time.Time) bool { return now.Sub(a.dequeuedAt) < settleDelay }
+
 // recordObservation notes that the stream's files are the encoder's current ones at now.
 func (a *Adapter) recordObservation(now time.Time) {
 	if a.isUnverified && !a.observedAt.IsZero() {

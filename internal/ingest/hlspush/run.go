@@ -82,7 +82,7 @@ func (a *Adapter) identifyHistory(owner *source, current *history, now time.Time
 		return other.defersRestart(current.startedAt, &a.files)
 	}))
 	awaitsMultivariant := !a.uploaded.lists(owner.path) && a.adopted == nil && now.Sub(a.firstListedAt) < discoveryDelay
-	awaitsBacklog := now.Sub(a.dequeuedAt) < settleDelay // A takeover must see all of it to find where to continue.
+	awaitsBacklog := a.IsReadingBacklog(now) // A takeover must see all of it to find where to continue.
 	if (awaitsRestart || awaitsMultivariant || awaitsBacklog) && !a.isDraining && !current.isFull() {
 		return false
 	}

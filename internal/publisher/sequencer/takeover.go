@@ -48,6 +48,7 @@ func (s *Sequencer) prepareTakeover(previous *segment.Record, grant Grant, now t
 	}
 	leading = s.prependEarlierMedia(leading, leadingType)
 	lastVideoAt, shownUntil := s.findShownTime(previous, grant, leadingType, maxLag, now)
+	leading = backdateBurst(leading, maxLag)
 	if len(leading) == 0 || leading[0].IngestedAt.Add(-leading[0].Duration).After(shownUntil) {
 		return
 	}
@@ -76,6 +77,25 @@ func (s *Sequencer) prepareTakeover(previous *segment.Record, grant Grant, now t
 			current.dequeue()
 		}
 	}
+}
+
+// backdateBurst returns queue, unless later media shows that some of it was read over maxLag late, as from a connection that
+// stayed open during a pause of the publisher. It then returns copies with the times at which a live encoder sent them.
+func backdateBurst(queue []*queuedMedia, maxLag time.Duration) []*queuedMedia {
+	backdated, hasBurst := make([]*queuedMedia, len(queue)), false
+	for index, queued := range slices.Backward(queue) {
+		backdated[index] = new(*queued)
+		if index+1 < len(queue) && queue[index+1].Run == queued.Run {
+			next := backdated[index+1]
+			if sentAt := next.IngestedAt.Add(queued.getEnd() - next.getEnd()); sentAt.Before(queued.IngestedAt) {
+				backdated[index].IngestedAt, hasBurst = sentAt, hasBurst || queued.IngestedAt.Sub(sentAt) > maxLag
+			}
+		}
+	}
+	if hasBurst {
+		return backdated
+	}
+	return queue
 }
 
 // findShownTime returns, on this publisher's clock, when the previous writer's last media of leadingType was ingested, and the

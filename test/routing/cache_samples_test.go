@@ -112,8 +112,8 @@ func TestSampleCachesCoalesceAReloadOfALongSegment(t *testing.T) {
 		t.Run(configName, func(t *testing.T) {
 			t.Parallel()
 			var requestCount atomic.Int64
-			edge := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-				if requestCount.Add(1) == 1 {
+			edge := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if request.URL.Path != "/livez" && requestCount.Add(1) == 1 {
 					time.Sleep(6 * time.Second)
 				}
 				writer.Header().Set("Cache-Control", "public, s-maxage=36")

@@ -61,10 +61,10 @@ func startCache(t *testing.T, configName, address string, upstreams ...*httptest
 		return writeFile(name, replacer.Replace(string(documented)))
 	}
 	configPath := installConfig(configName)
+	startListener(t, exec.Command(testutil.RequireProgram(t, "/usr/sbin/haproxy"), "-db", "-f", installConfig("varnish-tls.cfg")), tunnelAddress)
 
 	var command *exec.Cmd
 	if filepath.Ext(configName) == ".vcl" {
-		startListener(t, exec.Command(testutil.RequireProgram(t, "/usr/sbin/haproxy"), "-db", "-f", installConfig("varnish-tls.cfg")), tunnelAddress)
 		command = exec.Command(testutil.RequireProgram(t, "/usr/sbin/varnishd"), "-F", "-j", "none", "-T", "none", "-n", filepath.Join(directory, "state"),
 			"-f", configPath, "-a", address, "-s", "malloc,256m", "-l", "2m", "-p", "thread_pool_min="+testutil.SelectByMode("100", "600"))
 	} else {

@@ -153,3 +153,17 @@ func TestFullEdgeServesTheReplacementOfAPlayerThatCannotSwitch(t *testing.T) {
 	requireHeader(t, f.start(directory+"old-high/index.m3u8", ffmpegRequest).finish(302), "Location", "../new-high/index.m3u8")
 	f.start(directory+"new-high/index.m3u8", ffmpegRequest).finish(200)
 }
+
+func TestViewersOfAnEarlierNameGetTheGapsOfTheOnlyAudio(t *testing.T) {
+	ladder := []string{`audio TYPE=AUDIO,GROUP-ID="a",NAME="Main"`, `video BANDWIDTH=600000,AUDIO="a"`}
+	f := newColdFixture(t, "edge-1")
+	first, oldNames := f.startLadderRun(0, 100, "old-", ladder...)
+	first.appendRecords(segment.KindMedia, 5, oldNames...)
+	path := f.join("") + "old-audio/index.m3u8"
+	second, newNames := f.startLadderRun(1, 105, "new-", ladder...)
+	second.appendRecords(segment.KindMedia, 3, newNames...)
+	second.appendRecords(segment.KindGap, 2, oldNames...)
+	second.appendRecords(segment.KindMedia, 4, "new-video")
+	second.appendRecords(segment.KindGap, 3, "new-audio", "old-audio", "old-video")
+	requireHeader(t, f.start(path, ffmpegRequest).finish(302), "Location", "../new-audio/index.m3u8")
+}

@@ -15,7 +15,11 @@ const maxGapLag = 3
 // canContinue reports whether the playlist of the rendition called name may follow last. HLS cannot cancel an EXT-X-MAP.
 func (o *streamOffer) canContinue(name string, last *segment.Segment) bool {
 	window := o.windows[name]
-	return window != nil && name != last.Rendition && !window.IsStopped() && !window.Last().IsWithdrawn() && (window.Last().Init == nil) == (last.Init == nil)
+	if window == nil || name == last.Rendition || window.Last().IsWithdrawn() || (window.Last().Init == nil) != (last.Init == nil) {
+		return false
+	}
+	// The offer has a stopped rendition only if no alternative has fewer gaps. The viewers of its earlier name wait with its own.
+	return !window.IsStopped() || last.IsWithdrawn() && !last.GetDeclaration().HasRendition(name)
 }
 
 // continuesNumbers reports whether a player that is redirected from stopped to replacement keeps its position by MSN. Renditions

@@ -94,10 +94,12 @@ func (f *follower) renewURL(ctx context.Context, delay time.Duration) *url.URL {
 	return f.newestURL.Load()
 }
 
-// getTimeout bounds one request. An origin holds a blocking reload for at most three target durations.
-func (f *follower) getTimeout() time.Duration {
-	return 3*max(f.media.TargetDuration, time.Second) + time.Second
+// getRequestTimeout bounds one request for media or its files. An origin holds a blocking reload for at most three target durations.
+func getRequestTimeout(media *playlist.Media) time.Duration {
+	return 3*max(media.TargetDuration, time.Second) + time.Second
 }
+
+func (f *follower) getTimeout() time.Duration { return getRequestTimeout(&f.media) }
 
 // getBlockingTimeout bounds how long one part or batch of segments delays the next reload.
 func (f *follower) getBlockingTimeout() time.Duration {
@@ -133,7 +135,10 @@ func (f *follower) relayPlaylist(ctx context.Context, fetched response, playlist
 		return err
 	}
 	ranges := listByteRanges(media)
-	if f.renumberEntries(ctx, media, fetched.url, ranges); playlistURL != f.relayedURL {
+	if err := f.renumberEntries(ctx, media, fetched.url, ranges); err != nil {
+		return err
+	}
+	if playlistURL != f.relayedURL {
 		if err := f.adoptSessionNames(ctx, media, fetched.url); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package hlspull
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net/url"
@@ -30,14 +31,16 @@ func listByteRanges(media *playlist.Media) (ranges []byteRange) {
 }
 
 // renumberEntries gives the entries of media, which has ranges, the MSNs that they had in earlier playlists.
-func (f *follower) renumberEntries(ctx context.Context, media *playlist.Media, base *url.URL, ranges []byteRange) {
+func (f *follower) renumberEntries(ctx context.Context, media *playlist.Media, base *url.URL, ranges []byteRange) (err error) {
 	if len(ranges) == 0 {
-		return
+		return nil
 	}
 	c, first := &f.cursor, ranges[0]
 	shift, isKnown := c.rangeMSNs[first]
 	if end := c.newestRange.offset + c.newestRange.length; c.isResumed {
-		shift = f.findResumedShift(ctx, media, base)
+		if shift, err = f.findResumedShift(ctx, media, base); err != nil {
+			return err
+		}
 	} else if !isKnown && first.fileName == c.newestRange.fileName && first.offset >= end {
 		shift = c.rangeMSNs[c.newestRange] + 1 + uint64(min(first.offset-end, 1)) // One number stands for all that expired.
 	}
@@ -47,6 +50,7 @@ func (f *follower) renumberEntries(ctx context.Context, media *playlist.Media, b
 	if media.Open != nil {
 		media.Open.MSN += shift
 	}
+	return nil
 }
 
 // recordRanges remembers ranges, those of media, into which the cursor has moved.
@@ -57,19 +61,40 @@ func (c *cursor) recordRanges(media *playlist.Media, ranges []byteRange) {
 	maps.DeleteFunc(c.rangeMSNs, func(_ byteRange, msn uint64) bool { return msn+maxChecksumCount < getEndMSN(media) })
 }
 
-// findResumedShift returns what gives the entry of media with the bytes of f.published its number again. If that segment
-// has expired, the entries follow it after one missing number.
-func (f *follower) findResumedShift(ctx context.Context, media *playlist.Media, base *url.URL) uint64 {
+// findResumedShift returns what gives the segment with the bytes of f.published its number again. If that segment expired
+// before the one that precedes media, the entries follow it after one missing number. It fails while an entry that may be
+// that segment cannot be fetched.
+func (f *follower) findResumedShift(ctx context.Context, media *playlist.Media, base *url.URL) (uint64, error) {
 	translated, _ := newMirror(media, base, "") // listByteRanges has succeeded.
-	number := f.published.Number
-	candidates := media.Entries[:min(uint64(len(media.Entries)), number+1)]
+	number, size, entryCount := f.published.Number, int64(f.published.Size), uint64(len(media.Entries))
+	isPublished := func(target location, offset int64) (bool, error) {
+		target.offset, target.length = offset, size
+		body, err := f.puller.fetchSegment(ctx, target, getRequestTimeout(media), retryInterval)
+		return err == nil && f.published.Matches(number, body), err
+	}
+	var lastError error
+	candidates := media.Entries[:min(entryCount, number+1)]
 	for _, entry := range slices.Backward(candidates[max(0, len(candidates)-maxResumedCount):]) {
-		if body, err := f.puller.fetchFile(ctx, translated.getSegmentFile(entry).location, f.getBlockingTimeout()); err == nil && f.published.Matches(number, body) {
-			return number - entry.MSN
+		// With parts, size is that of the first part.
+		if target := translated.getSegmentFile(entry).location; target.length == size || target.length == 0 || target.length > size && media.PartTarget > 0 {
+			isMatch, err := isPublished(target, target.offset)
+			if lastError = cmp.Or(err, lastError); isMatch {
+				return number - entry.MSN, nil
+			}
 		}
 	}
-	if number < getEndMSN(media) {
-		return 0 // The playlist may be one that only grows, whose numbers are right.
+	first, last := translated.getSegmentFile(media.Entries[0]).location, translated.getSegmentFile(media.Entries[entryCount-1]).location
+	if first.offset < size {
+		return 0, nil // No segment has left the playlist, so its numbers are the encoder's.
+	} else if lastError != nil {
+		return 0, lastError
 	}
-	return number + 2
+	// A server need not serve ranges that it does not list, so a failure of these requests counts as a mismatch.
+	if isMatch, _ := isPublished(first, first.offset-size); isMatch {
+		return number + 1, nil
+	}
+	if isMatch, _ := isPublished(last, last.offset+last.length); isMatch && number >= entryCount {
+		return number - entryCount, nil // A cache has served the previous playlist.
+	}
+	return number + 2, nil
 }

@@ -131,6 +131,7 @@ func (o *Origin) decideClaim(ctx context.Context, stream string, claim replicati
 	peers := slices.DeleteFunc(slices.Clone(neighbors), func(other *neighbor) bool { return !other.IsOrigin })
 	surveyContext, endSurvey := context.WithCancel(ctx)
 	defer endSurvey()
+	waitForMinorityCheck := o.startMinorityCheck(surveyContext, stream, claim)
 	unreachable := o.surveyNeighbors(surveyContext, neighbors, replica.ClaimSurveyTimeout, func(ctx context.Context, asked *neighbor) error {
 		if !asked.IsOrigin {
 			err := o.askInventory(ctx, asked, stream)
@@ -155,6 +156,7 @@ func (o *Origin) decideClaim(ctx context.Context, stream string, claim replicati
 		})
 		return nil
 	})
+	isInMinority := len(peers) > 0 && len(peerResponses) == 0 && waitForMinorityCheck()
 	if ctx.Err() != nil {
 		// The survey was cut short, so the neighbors' silence proves nothing.
 		return replication.ClaimResponse{Refusal: "the request was cancelled"}
@@ -163,6 +165,8 @@ func (o *Origin) decideClaim(ctx context.Context, stream string, claim replicati
 	o.update(func(now time.Time) {
 		if len(neighbors) > len(peers) && len(peerResponses) == 0 && !hasRelayAnswered.Load() {
 			response = o.replica.CheckUnansweredClaim(stream, claim, hasChildren, now)
+		} else if isInMinority {
+			response = o.replica.RefuseMinorityClaim(stream, claim, now)
 		}
 		if response.Refusal == "" {
 			response = o.replica.ConcludeClaim(stream, claim, peerResponses, now)

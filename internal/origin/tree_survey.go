@@ -2,8 +2,10 @@ package origin
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/peer"
@@ -59,7 +61,7 @@ func (o *Origin) surveyTiers(ctx context.Context, stream string, firstTierCount 
 	defer cancel()
 	var surveys []tierSurvey
 	for nodes := o.listNeighbors(firstTierCount); len(nodes) > 0; nodes = o.listNeighbors(firstTierCount + len(surveys)) {
-		getHeads := sync.OnceValue(func() map[string]peer.Heads { return o.askHeads(ctx, stream, nodes) })
+		getHeads := sync.OnceValue(func() map[string]peer.Heads { return o.askHeads(ctx, stream, nodes).Answers })
 		defer time.AfterFunc(time.Duration(len(surveys))*tierOverlapDelay, func() { getHeads() }).Stop()
 		surveys = append(surveys, tierSurvey{nodes, getHeads})
 	}
@@ -86,34 +88,66 @@ func (o *Origin) surveyTiers(ctx context.Context, stream string, firstTierCount 
 	return holders, answerCount, isComplete
 }
 
-// askHeads returns, by name, the heads of the nodes of tier that answer in time.
-func (o *Origin) askHeads(ctx context.Context, stream string, tier []*neighbor) map[string]peer.Heads {
-	answers := map[string]peer.Heads{} // guarded by o.mu
+// askHeads returns the heads of the nodes of tier that answer in time.
+func (o *Origin) askHeads(ctx context.Context, stream string, tier []*neighbor) replica.TierHeads {
+	result := replica.TierHeads{Answers: map[string]peer.Heads{}} // guarded by o.mu
 	o.surveyNeighbors(ctx, tier, replica.GetTierTimeout(len(tier)), func(ctx context.Context, asked *neighbor) error {
+		var heads peer.Heads
 		conn, err := asked.connection.Connect(ctx)
-		if err != nil {
-			return err
-		}
-		heads, err := conn.GetHeads(ctx, stream)
 		if err == nil {
-			o.mu.Lock()
-			defer o.mu.Unlock()
-			answers[asked.Name] = heads
+			heads, err = conn.GetHeads(ctx, stream)
+		}
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		if err == nil {
+			result.Answers[asked.Name] = heads
+		} else if !errors.Is(err, syscall.ECONNREFUSED) {
+			result.UnreachableCount++
 		}
 		return err
 	})
-	return answers
+	return result
+}
+
+// newHeadsSurvey returns a function that asks the relays with a Neighbor.IntermediateTierCount once. It is not safe for concurrent use.
+func (o *Origin) newHeadsSurvey(ctx context.Context, stream string) func(tierCount int) replica.TierHeads {
+	tiers := map[int]replica.TierHeads{}
+	return func(tierCount int) replica.TierHeads {
+		if _, isAsked := tiers[tierCount]; !isAsked {
+			tiers[tierCount] = o.askHeads(ctx, stream, slices.DeleteFunc(o.listNeighbors(tierCount), func(other *neighbor) bool { return other.IsOrigin }))
+		}
+		return tiers[tierCount]
+	}
 }
 
 // checkWriterUnreachable returns the value of claim.IsWriterUnreachable.
 func (o *Origin) checkWriterUnreachable(ctx context.Context, stream string, claim replication.Claim) (isUnreachable bool) {
 	var needsTier bool
 	o.update(func(now time.Time) { needsTier = o.replica.MayWriterBeUnreachable(stream, claim, now) })
+	getTier := o.newHeadsSurvey(ctx, stream)
 	for tierCount := 0; needsTier; tierCount++ {
-		answers := o.askHeads(ctx, stream, slices.DeleteFunc(o.listNeighbors(tierCount), func(other *neighbor) bool { return other.IsOrigin }))
+		answers := getTier(tierCount).Answers
 		o.update(func(now time.Time) {
 			isUnreachable, needsTier = o.replica.IsWriterUnreachable(stream, claim, answers, now)
 		})
 	}
-	return isUnreachable
+	return isUnreachable && !o.checkMinority(stream, claim, getTier)
+}
+
+// checkMinority returns the result of replica.Replica.IsInMinority for the first tier that is not tied, or else for the last.
+func (o *Origin) checkMinority(stream string, claim replication.Claim, getTier func(int) replica.TierHeads) (isInMinority bool) {
+	for tierCount, isTied := 0, true; isTied && len(o.listNeighbors(tierCount)) > 0; tierCount++ {
+		tier := getTier(tierCount)
+		o.update(func(time.Time) { isInMinority, isTied = o.replica.IsInMinority(stream, claim, tier) })
+	}
+	return isInMinority
+}
+
+// startMinorityCheck runs checkMinority in the background if a slow link may hide the writer. The returned function waits for the result.
+func (o *Origin) startMinorityCheck(ctx context.Context, stream string, claim replication.Claim) func() bool {
+	var needsCheck bool
+	o.update(func(now time.Time) { needsCheck = o.replica.MayLinkHideWriter(stream, claim, now) })
+	isInMinority := sync.OnceValue(func() bool { return needsCheck && o.checkMinority(stream, claim, o.newHeadsSurvey(ctx, stream)) })
+	go isInMinority()
+	return isInMinority
 }

@@ -10,11 +10,11 @@ import (
 
 // An origin handles a publisher's claim in these steps, and stops at the first refusal:
 //
-//  1. If MayWriterBeUnreachable: ask the tier below for its heads, and call IsWriterUnreachable. Then BeginClaim and BuildConsentRequest.
+//  1. If MayWriterBeUnreachable: ask the tier below for its heads, and call IsWriterUnreachable and IsInMinority. Then BeginClaim and BuildConsentRequest.
 //  2. In parallel: ask each peer origin to AcceptClaim, for at most GetConsentTimeout, and ask the tier below what it holds,
 //     for at most ClaimSurveyTimeout. Pass the answers to ObserveInventory and ObservePosition. Stop once AreConsentsSufficient.
-//  3. CheckUnansweredClaim if there is a tier below and nobody answered, and ConcludeClaim.
-//     From here on every reachable origin rejects the previous writer. BeginGrant and EndGrant enclose the remaining steps.
+//  3. CheckUnansweredClaim if there is a tier below and nobody answered. RefuseMinorityClaim if no peer answered, MayLinkHideWriter and IsInMinority.
+//     Then ConcludeClaim. From here on every reachable origin rejects the previous writer. BeginGrant and EndGrant enclose the remaining steps.
 //  4. If NeedsTreeSurvey: ask one tier after the other for its heads, each for at most GetTierTimeout, until
 //     EvaluateTier finds it covering. Pass the inventories of the holders to ObserveInventory. If no tier covers, see ObserveUnreachablePath.
 //     Steps 4 to 6 have nothing to wait for once SkipsRecords.

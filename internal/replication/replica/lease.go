@@ -16,6 +16,7 @@ func (s *replicaStream) renewLease(added *segment.Segment, now time.Time) {
 	if added.Epoch != s.progress.Epoch || added.GetMediaEpoch() != added.Epoch {
 		return
 	}
+	s.observeRunningWriter(now)
 	renewal := lease.Segment{Rendition: added.Rendition, Number: added.MSN, IsFiller: added.IsFiller, TargetDuration: time.Duration(added.TargetDuration) * time.Second}
 	if added.Kind == segment.KindMedia && !added.IsFiller {
 		renewal.Duration = added.Duration
@@ -34,6 +35,10 @@ func (s *replicaStream) transferLease(previous segment.Epoch, now time.Time) {
 	s.lateEpoch, s.isSoleOrigin, s.lacksParts, s.unconsentedAt, s.writerEncoder = segment.Epoch{}, false, false, time.Time{}, lease.Condition{}
 	if s.isWriterLate(now) || !s.lease.IsSilent(now) && s.lease.IsPartOverdue(now) {
 		s.lateEpoch = previous
+	}
+	s.link = writerLink{heardAt: now, slowAt: s.link.slowAt}
+	if s.lease.HasBegun() && s.lease.GetRemaining(lease.Deficit{}, now) > 0 && !s.lease.IsPartOverdue(now) && previous.GetPublisherID() != s.progress.Epoch.GetPublisherID() {
+		s.link.slowAt = now // The peer has not received what this origin has.
 	}
 	s.pendingGrantCount, s.skip = 0, skip{}
 	s.lease.Transfer(now)

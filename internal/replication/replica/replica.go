@@ -99,6 +99,7 @@ type replicaStream struct {
 	skip                               skip
 	// lease belongs to the writer of progress.Epoch. receivedLease counts only the records that this origin has stored.
 	lease, receivedLease lease.Lease
+	link                 writerLink
 	// pendingGrantCount is the number of claims for progress.Epoch between BeginGrant and EndGrant.
 	pendingGrantCount int
 	// lateEpoch is the replication.ClaimResponse.LateEpoch.
@@ -200,6 +201,9 @@ func (r *Replica) ObservePublisher(publisher string, encoders map[string]lease.C
 		}
 		if stream.progress.Epoch.Publisher == publisher {
 			stream.reportedAt, stream.writerEncoder, stream.lacksParts = now, encoders[name], slices.Contains(lackingStreams, name)
+			_, isSupplying := encoders[name]
+			stream.link.isEncoderFailing = !isSupplying || stream.writerEncoder.IsBehind()
+			stream.observeRunningWriter(now)
 		}
 	}
 }
@@ -288,6 +292,7 @@ func (r *Replica) mergeProgress(name string, stream *replicaStream, observed rep
 		r.saveState()
 	}
 	if current := stream.progress.Current; current != nil && current != previous.Current {
+		stream.observeRunningWriter(now)
 		if stream.deliveredAt = now; !stream.lease.HasBegun() {
 			stream.receivedLease.PostponeStart(now)
 		}

@@ -60,7 +60,7 @@ func (o *Origin) surveyTiers(ctx context.Context, stream string, firstTierCount 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var surveys []tierSurvey
-	for nodes := o.listNeighbors(firstTierCount); len(nodes) > 0; nodes = o.listNeighbors(firstTierCount + len(surveys)) {
+	for nodes := o.listRelays(firstTierCount); len(nodes) > 0; nodes = o.listRelays(firstTierCount + len(surveys)) {
 		getHeads := sync.OnceValue(func() map[string]peer.Heads { return o.askHeads(ctx, stream, nodes).Answers })
 		defer time.AfterFunc(time.Duration(len(surveys))*tierOverlapDelay, func() { getHeads() }).Stop()
 		surveys = append(surveys, tierSurvey{nodes, getHeads})
@@ -86,6 +86,11 @@ func (o *Origin) surveyTiers(ctx context.Context, stream string, firstTierCount 
 		}
 	}
 	return holders, answerCount, isComplete
+}
+
+// listRelays is listNeighbors without the other origins.
+func (o *Origin) listRelays(intermediateTierCount int) []*neighbor {
+	return slices.DeleteFunc(o.listNeighbors(intermediateTierCount), func(other *neighbor) bool { return other.IsOrigin })
 }
 
 // askHeads returns the heads of the nodes of tier that answer in time.
@@ -114,7 +119,7 @@ func (o *Origin) newHeadsSurvey(ctx context.Context, stream string) func(tierCou
 	tiers := map[int]replica.TierHeads{}
 	return func(tierCount int) replica.TierHeads {
 		if _, isAsked := tiers[tierCount]; !isAsked {
-			tiers[tierCount] = o.askHeads(ctx, stream, slices.DeleteFunc(o.listNeighbors(tierCount), func(other *neighbor) bool { return other.IsOrigin }))
+			tiers[tierCount] = o.askHeads(ctx, stream, o.listRelays(tierCount))
 		}
 		return tiers[tierCount]
 	}
@@ -136,7 +141,7 @@ func (o *Origin) checkWriterUnreachable(ctx context.Context, stream string, clai
 
 // checkMinority returns the result of replica.Replica.IsInMinority for the first tier that is not tied, or else for the last.
 func (o *Origin) checkMinority(stream string, claim replication.Claim, getTier func(int) replica.TierHeads) (isInMinority bool) {
-	for tierCount, isTied := 0, true; isTied && len(o.listNeighbors(tierCount)) > 0; tierCount++ {
+	for tierCount, isTied := 0, true; isTied && len(o.listRelays(tierCount)) > 0; tierCount++ {
 		tier := getTier(tierCount)
 		o.update(func(time.Time) { isInMinority, isTied = o.replica.IsInMinority(stream, claim, tier) })
 	}

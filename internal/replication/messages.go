@@ -229,6 +229,9 @@ type ClaimResponse struct {
 	PublishedMSNs map[string]uint64 `json:"published_msns,omitempty"`
 	// IsUnconfirmed is true if the origin knows the stream only from the origins' disks, which may be old.
 	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
+	// IsRestored is true if no node has held the stream since before the restart of the origins. Unlike for IsUnconfirmed, the
+	// other origin's disk does not count. A consent tells that of the answering origin alone.
+	IsRestored bool `json:"restored,omitempty"`
 }
 
 // UploadHeader accompanies an uploaded segment.

@@ -148,7 +148,7 @@ func (r *Replica) AcceptClaim(streamName string, claim replication.Claim, now ti
 	if claim.IsWriterUnreachable && previous != claim.Epoch {
 		stream.lateEpoch = previous
 	}
-	return replication.ClaimResponse{Inventory: r.BuildInventory(streamName), LateEpoch: stream.lateEpoch, HasSeenLiveWriter: !stream.liveAt.IsZero()}
+	return replication.ClaimResponse{Inventory: r.BuildInventory(streamName), LateEpoch: stream.lateEpoch, HasSeenLiveWriter: !stream.liveAt.IsZero(), IsRestored: r.isRestored(stream)}
 }
 
 // CheckUnansweredClaim is CheckClaim for an origin that neither its peer nor any node of the tier below has answered.
@@ -187,6 +187,9 @@ func (r *Replica) ConcludeClaim(streamName string, claim replication.Claim, peer
 		return response
 	}
 	stream, mayLackRecords := r.streams[streamName], claim.IsWriterUnreachable
+	for _, consent := range peerResponses {
+		stream.hasPeerSeenWriter, stream.isPeerRestored = consent.HasSeenLiveWriter, consent.IsRestored
+	}
 	if len(peerResponses) == 0 && !claim.IsWriterUnreachable {
 		if response.Refusal = stream.checkWithoutConsent(claim, now); response.Refusal != "" {
 			response.IsExpired = true
@@ -268,6 +271,7 @@ func (r *Replica) BuildGrant(streamName string, claim replication.Claim, now tim
 		return replication.ClaimResponse{Refusal: "the origin is copying the previous writer's newest segments", Inventory: replication.Inventory{Progress: stream.progress}}
 	}
 	response.IsUnconfirmed, response.PublishedMSNs = !r.isConfirmed(stream), stream.receipts.getPublishedMSNs(claim.Epoch)
+	response.IsRestored = r.areOriginsRestored(stream)
 	if !stream.deliveredAt.IsZero() {
 		response.Silence = now.Sub(stream.deliveredAt)
 	}

@@ -14,6 +14,8 @@ type confirmation struct {
 	isConfirmed bool
 	// relayHeldSince is the earliest time from which a relay has held the stream, or zero.
 	relayHeldSince time.Time
+	// hasPeerSeenWriter and isPeerRestored are from the latest consent.
+	hasPeerSeenWriter, isPeerRestored bool
 }
 
 // observeRelay records that a relay has held the stream for heldDuration. Zero stands for a relay that does not report it.
@@ -33,5 +35,21 @@ func (c *confirmation) observeInventory(inventory replication.Inventory, now tim
 }
 
 func (r *Replica) isConfirmed(stream *replicaStream) bool {
-	return stream.isConfirmed || !stream.relayHeldSince.IsZero() && stream.relayHeldSince.Before(r.surveyStartedAt)
+	return stream.isConfirmed || r.hasEarlierRelay(stream)
+}
+
+// hasEarlierRelay reports whether a relay has held stream since before this origin's restart.
+func (r *Replica) hasEarlierRelay(stream *replicaStream) bool {
+	return !stream.relayHeldSince.IsZero() && stream.relayHeldSince.Before(r.surveyStartedAt)
+}
+
+// isRestored returns the replication.ClaimResponse.IsRestored of a consent.
+func (r *Replica) isRestored(stream *replicaStream) bool {
+	return stream.liveAt.IsZero() && !r.hasEarlierRelay(stream)
+}
+
+// areOriginsRestored returns the replication.ClaimResponse.IsRestored of a grant. A relay that started between the two origins has
+// only what the earlier one restored.
+func (r *Replica) areOriginsRestored(stream *replicaStream) bool {
+	return stream.liveAt.IsZero() && !stream.hasPeerSeenWriter && (stream.isPeerRestored || r.isRestored(stream))
 }

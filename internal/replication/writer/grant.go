@@ -161,6 +161,8 @@ func (w *Writer) acceptGrant(granted pendingGrant, now time.Time) {
 	}
 	if w.progress.Earlier == nil || !isConfirmed {
 		w.clockMSN = max(w.getClockMSN(now), w.extrapolateMSN(now))
+	} else if response.IsRestored && !w.hasRecentHead(now) {
+		w.clockMSN = w.getClockMSN(now)
 	}
 	if w.progress.Earlier != nil {
 		w.sealed = *w.progress.Earlier

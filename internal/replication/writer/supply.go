@@ -19,6 +19,10 @@ const (
 	maxBurstSegments    = 10_000
 )
 
+// maxRestoredAge is the age up to which the numbering continues directly after records that only disks have kept. They may be
+// outdated, but a jump restarts the playlists of the viewers who have waited through a power cut.
+const maxRestoredAge = 10 * time.Minute
+
 // supply is what a Writer knows about its own ability to deliver the stream.
 type supply struct {
 	encoder     lease.Lease
@@ -64,6 +68,16 @@ func (w *Writer) getClockMSN(now time.Time) uint64 {
 		}
 	}
 	return uint64(max(now.Unix(), 0))
+}
+
+// hasRecentHead reports whether any of w.heads is undated, or younger than maxRestoredAge.
+func (w *Writer) hasRecentHead(now time.Time) bool {
+	for _, head := range w.heads {
+		if head.IngestedAt.IsZero() || now.Sub(head.IngestedAt) < maxRestoredAge {
+			return true
+		}
+	}
+	return false
 }
 
 // extrapolateMSN returns an MSN above those that the stream can have reached after w.heads, which may be outdated. The clock

@@ -47,16 +47,16 @@ func (p *Publisher) pullStream(name string, options hlspull.Options) {
 		return
 	}
 	defer input.Close()
-	options.PublishedSources = p.findPublishedSources(input.stream)
+	options.PublishedRecords = p.findPublishedRecords(input.stream)
 	hlspull.Run(p.connections, options, pullOutput{input})
 }
 
 // grantTimeout is how long a pull waits for a grant before it starts as the standby's.
 const grantTimeout = 3 * time.Second
 
-// findPublishedSources returns hlspull.Options.PublishedSources from the heads of a grant, which may be newer than the spool.
+// findPublishedRecords returns hlspull.Options.PublishedRecords from the heads of a grant, which may be newer than the spool.
 // It returns nil for a new stream and on the standby.
-func (p *Publisher) findPublishedSources(owner *stream) map[string]segment.Source {
+func (p *Publisher) findPublishedRecords(owner *stream) map[string]*segment.Record {
 	if len(p.replicator.Status()[owner.name].Renditions) == 0 {
 		return nil
 	}
@@ -68,13 +68,13 @@ func (p *Publisher) findPublishedSources(owner *stream) map[string]segment.Sourc
 	}
 	owner.mu.Lock()
 	defer owner.mu.Unlock()
-	sources := map[string]segment.Source{}
+	records := map[string]*segment.Record{}
 	for path, name := range owner.uploads.TakeSnapshot().Names {
 		if head := grant.Heads[name]; head.Kind != segment.KindEnd && head.Source != (segment.Source{}) && head.GetMediaEpoch().GetPublisherID() == grant.Epoch.GetPublisherID() {
-			sources[path] = head.Source
+			records[path] = &head
 		}
 	}
-	return sources
+	return records
 }
 
 // pullOutput implements hlspull.Output.

@@ -26,6 +26,7 @@ func (f *follower) relayEntries(ctx context.Context, source *mirror) error {
 	if source.media.Open != nil {
 		entries = append(entries, *source.media.Open)
 	}
+	source.useCopies(f.copies, entries, f.cursor.nextMSN)
 	nextHint := f.startPrefetch(ctx, source)
 	defer func() { f.hint = nextHint }()
 	start := min(int(f.cursor.nextMSN-entries[0].MSN), len(entries))
@@ -129,17 +130,22 @@ func (f *follower) relayParts(ctx context.Context, source *mirror, entry *playli
 // mayHaveChanged uploads them regardless.
 func (f *follower) relayResources(ctx context.Context, source *mirror, entry playlist.Entry, mayHaveChanged bool) {
 	_, files := source.localizeResources(entry)
-	uploaded := map[string]bool{}
+	uploaded, bodies := map[string]bool{}, map[string][]byte{}
 	for _, resource := range files {
-		uploaded[resource.localURI] = uploaded[resource.localURI] || f.resources[resource.localURI] && !mayHaveChanged || f.relayResource(ctx, resource)
+		name := getResourceName(resource.localURI)
+		switch {
+		case uploaded[resource.localURI]:
+		case f.resources[resource.localURI] && !mayHaveChanged:
+			uploaded[resource.localURI], bodies[name] = true, f.copies.bodies[name]
+		case name != path.Base(resource.localURI):
+			bodies[name] = source.previousBodies[name]
+			uploaded[resource.localURI] = f.uploadFile(ctx, resource, bodies[name], nil)
+		default:
+			body, err := retryFetch(ctx, f.getTimeout(), func() ([]byte, error) { return f.puller.fetchFile(ctx, resource.location, f.getTimeout()) })
+			uploaded[resource.localURI], bodies[name] = f.uploadFile(ctx, resource, body, err), body
+		}
 	}
-	f.resources = uploaded
-}
-
-// relayResource fetches and uploads a key or initialization section, and reports whether it did.
-func (f *follower) relayResource(ctx context.Context, target file) bool {
-	body, err := retryFetch(ctx, f.getTimeout(), func() ([]byte, error) { return f.puller.fetchFile(ctx, target.location, f.getTimeout()) })
-	return f.uploadFile(ctx, target, body, err)
+	f.resources, f.copies = uploaded, resourceCopies{entry.MSN, bodies}
 }
 
 // relayPart fetches and uploads a part, and reports whether it did. After a failure, its segment is fetched whole.

@@ -42,7 +42,7 @@ type follower struct {
 	// isOmitted is true while the multivariant playlist does not list this one.
 	isOmitted atomic.Bool
 	cursor    cursor
-	// published is the element of Options.PublishedSources while cursor.isResumed.
+	// published is from Options.PublishedRecords while cursor.isResumed.
 	published segment.Source
 	// relayedURL is the URL, without directives, from which media came.
 	relayedURL string
@@ -55,6 +55,7 @@ type follower struct {
 	regression *regression
 	// resources holds the local URIs of the uploaded keys and initialization sections that the last segment uses.
 	resources map[string]bool
+	copies    resourceCopies
 	hint      *prefetch
 	// failedFiles holds the listed segments that could not be fetched, and that no fetched segment follows.
 	failedFiles []segmentFile
@@ -156,7 +157,9 @@ func (f *follower) relayPlaylist(ctx context.Context, fetched response, playlist
 	if result == progressIsStale {
 		return err
 	}
-	f.cursor.recordRanges(media, ranges)
+	if f.cursor.recordRanges(media, ranges); result == progressRestarts {
+		f.copies = resourceCopies{}
+	}
 	if f.regression = nil; result == progressRestarts || getEndMSN(media) > expectedMSN {
 		f.advancedAt = time.Now()
 	}

@@ -42,8 +42,17 @@ func pullOnVirtualTime(t *testing.T, sourcePath string, duration time.Duration, 
 	return resumeOnVirtualTime(t, sourcePath, nil, duration, getBody)
 }
 
-// resumeOnVirtualTime is pullOnVirtualTime with Options.PublishedSources.
-func resumeOnVirtualTime(t *testing.T, sourcePath string, published map[string]segment.Source, duration time.Duration, getBody func(*http.Request, time.Duration) string) (uploads []timedUpload) {
+// resumeOnVirtualTime is pullOnVirtualTime after an earlier process, whose last records had the sources in published.
+func resumeOnVirtualTime(t *testing.T, sourcePath string, published map[string]segment.Source, duration time.Duration, getBody func(*http.Request, time.Duration) string) []timedUpload {
+	records := map[string]*segment.Record{}
+	for path, source := range published {
+		records[path] = &segment.Record{Source: source}
+	}
+	return resumeFromRecords(t, sourcePath, records, duration, getBody)
+}
+
+// resumeFromRecords is pullOnVirtualTime with Options.PublishedRecords.
+func resumeFromRecords(t *testing.T, sourcePath string, records map[string]*segment.Record, duration time.Duration, getBody func(*http.Request, time.Duration) string) (uploads []timedUpload) {
 	synctest.Test(t, func(t *testing.T) {
 		var network memorynetwork.Network
 		listener, output := network.Listen(), &timedRecorder{startedAt: time.Now()}
@@ -64,7 +73,7 @@ func resumeOnVirtualTime(t *testing.T, sourcePath string, published map[string]s
 		client.transport.DialContext, client.transport.Proxy = network.DialContext, nil
 		ctx, cancel := context.WithTimeout(t.Context(), duration)
 		defer cancel()
-		runWithClient(ctx, Options{Source: source, PublishedSources: published}, output, client)
+		runWithClient(ctx, Options{Source: source, PublishedRecords: records}, output, client)
 		uploads = output.uploads
 	})
 	return uploads

@@ -43,8 +43,8 @@ type Options struct {
 	Source *url.URL
 	// AllowedHosts pass ValidateHost. URIs and redirects may lead only to them and to the host of Source.
 	AllowedHosts []string
-	// PublishedSources identifies the last segment that an earlier process published, by local playlist path.
-	PublishedSources map[string]segment.Source
+	// PublishedRecords holds the last record that an earlier process published, by local playlist path.
+	PublishedRecords map[string]*segment.Record
 }
 
 // ParseSource parses the URL of a multivariant or media playlist. Its error omits text, which may hold credentials.
@@ -191,12 +191,13 @@ func (p *puller) updateFollowers(ctx context.Context) {
 		}
 		followerContext, stop := context.WithCancel(ctx)
 		started := &follower{puller: p, path: localPath, stop: stop}
-		if published, isResumed := p.options.PublishedSources[localPath]; isResumed {
-			started.cursor, started.published = cursor{isResumed: true, nextMSN: published.Number}, published
+		if published, isResumed := p.options.PublishedRecords[localPath]; isResumed {
+			started.cursor, started.published = cursor{isResumed: true, nextMSN: published.Source.Number}, published.Source
+			started.copies = newResourceCopies(published)
 		}
 		started.newestURL.Store(target)
 		p.followers[localPath] = started
 		p.workers.Go(func() { started.run(followerContext) })
 	}
-	p.options.PublishedSources = nil
+	p.options.PublishedRecords = nil
 }

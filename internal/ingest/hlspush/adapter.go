@@ -179,6 +179,7 @@ func (a *Adapter) Tick(now time.Time) {
 	}
 	a.reportOutdatedMultivariant(now)
 	a.files.evict(now)
+	a.markUnusedFiles(now)
 }
 
 // Drain appends every segment that is complete and reports the other uploads, because the publisher is about to exit.
@@ -235,10 +236,19 @@ func (a *Adapter) updateEnd(sources []*source, now time.Time) {
 	if slices.ContainsFunc(sources, func(owner *source) bool { return a.isLive(owner, now) }) {
 		a.hasEnded = false
 		a.output.SetEncoderEnded(false, now)
-	} else if !a.hasEnded && slices.ContainsFunc(sources, (*source).isEnded) {
+	} else if !a.hasEnded && slices.ContainsFunc(sources, a.hasEndedEncoder) {
 		a.hasEnded = true
 		a.output.SetEncoderEnded(true, now)
 	}
+}
+
+// hasEndedEncoder reports whether owner has EXT-X-ENDLIST, and no later encoder process or other source has gone on since.
+func (a *Adapter) hasEndedEncoder(owner *source) bool {
+	if !owner.isEnded() || a.isStandby(owner.path) {
+		return false
+	}
+	listedAt, successor := a.findRunListingTime(), owner.getHistory().run.successor
+	return !a.isSilent(owner, listedAt) && (successor == nil || !successor.startedAt.After(owner.listedAt))
 }
 
 // isSilent reports whether owner has listed nothing for three target durations.
@@ -313,7 +323,13 @@ func (a *Adapter) getReorderTimeout() time.Duration {
 }
 
 // getOverlapTimeout returns the time within which a live encoder lists its next segment.
-func (a *Adapter) getOverlapTimeout() time.Duration { return a.getTargetDuration()*3/2 + settleDelay }
+func (a *Adapter) getOverlapTimeout() time.Duration {
+	return computeListingTimeout(a.getTargetDuration())
+}
+
+func computeListingTimeout(targetDuration time.Duration) time.Duration {
+	return max(targetDuration, time.Second)*3/2 + settleDelay
+}
 
 func getLaterTime(a, b time.Time) time.Time {
 	if b.After(a) {

@@ -53,6 +53,8 @@ type file struct {
 	isOverdue bool
 	// replacedAt is the completion of other bytes that were waiting for their entry when this file replaced them, or zero.
 	replacedAt time.Time
+	// isSaved is true once markUnusedFiles has added it to the snapshot.
+	isSaved bool
 	// isFromCurrentProcess is true if the end of a tie has shown that no rejected process sent it.
 	isFromCurrentProcess bool
 }

@@ -54,13 +54,28 @@ func (a *Adapter) findLadderListingTime() (listedAt time.Time) {
 	return listedAt
 }
 
-// isLadderLive reports whether the next segment of a source of Adapter.uploaded is not overdue.
+// isLadderLive reports whether no source of Adapter.uploaded is overdue that was on time at the ladder's last listing.
 func (a *Adapter) isLadderLive(now time.Time) bool {
 	listedAt := a.findLadderListingTime()
+	timeout := a.findListingTimeout(a.uploaded.listPaths(), listedAt)
 	if a.restoredStandby.equals(a.standby.uploaded) {
 		listedAt = getLaterTime(listedAt, cmp.Or(a.firstListedAt, now)) // Either encoder may reach a restarted publisher first.
 	}
-	return now.Sub(listedAt) < a.getOverlapTimeout()
+	return now.Sub(listedAt) < timeout
+}
+
+// findListingTimeout returns the time after listedAt, the newest listing of the media playlists paths, within which their
+// encoder lists again. The shortest segments decide, so that long ones of subtitles or thumbnails do not hide that it has stopped.
+func (a *Adapter) findListingTimeout(paths []string, listedAt time.Time) time.Duration {
+	timeout := a.getOverlapTimeout()
+	for _, path := range paths {
+		if owner := a.sources[path]; owner != nil && owner.hasPaired && !owner.isSubtitles && !owner.isEnded() {
+			if own := computeListingTimeout(owner.targetDuration); listedAt.Sub(owner.listedAt) < own {
+				timeout = min(timeout, own)
+			}
+		}
+	}
+	return timeout
 }
 
 // selectLadder lets the standby ladder take over if it has a new segment, and the other encoder has stopped or its

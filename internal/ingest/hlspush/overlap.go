@@ -218,7 +218,7 @@ func (a *Adapter) chooseResourceVersion(kind string, current *history, pending *
 		current.process.files[stored.path] = usedFile{file: own.previous, foreignChecksum: stored.checksum}
 		return own.previous, nil
 	case !stored.knownAt.IsZero(), isKnown && own.checksum == stored.checksum:
-	case !isKnown && stored.selected != nil && current.process.first.startedAt.Sub(stored.completedAt) > a.getReplacementTimeout(kindSection):
+	case !isKnown && stored.selected != nil && current.process.first.startedAt.Sub(stored.completedAt) > current.getReplacementTimeout(kindSection):
 		return stored.selected, nil // The process has sent no file, and stored is that of a rejected one.
 	case !isKnown:
 		if current.process.hasReturned && kind == kindSection && a.isUsedByOverlappingProcess(current, stored) {
@@ -227,7 +227,7 @@ func (a *Adapter) chooseResourceVersion(kind string, current *history, pending *
 	case own.foreignChecksum == stored.checksum || a.assignToLaterProcess(kind, current, stored) || a.isUsedByOverlappingProcess(current, stored):
 		current.process.files[stored.path] = usedFile{file: own.file, foreignChecksum: stored.checksum}
 		return own.file, nil
-	case now.Sub(stored.completedAt) < a.getReplacementTimeout(kind) && !pending.discontinuity && !a.isDraining:
+	case now.Sub(stored.completedAt) < current.getReplacementTimeout(kind) && !pending.discontinuity && !a.isDraining:
 		return nil, fmt.Errorf("its %s %s %w", kind, stored.path, errReplaced)
 	}
 	return stored, nil
@@ -235,11 +235,12 @@ func (a *Adapter) chooseResourceVersion(kind string, current *history, pending *
 
 // getReplacementTimeout returns how long after a replaced resource of kind the first segment of another process is awaited.
 // Only keys are replaced in ordinary use, so a section can wait for an encoder that first waits for a keyframe.
-func (a *Adapter) getReplacementTimeout(kind string) time.Duration {
+func (h *history) getReplacementTimeout(kind string) time.Duration {
+	targetDuration := max(h.firstListing.targetDuration, h.getLastEntry().duration, time.Second)
 	if kind == kindSection {
-		return 3*a.getTargetDuration() + settleDelay
+		return 3*targetDuration + settleDelay
 	}
-	return a.getOverlapTimeout()
+	return computeListingTimeout(targetDuration)
 }
 
 // assignToLaterProcess reports whether a process that began after that of current sent stored, and records it there.

@@ -86,6 +86,7 @@ func (a *Adapter) pairSupersededEntries(owner *source, now time.Time) {
 func (a *Adapter) pairBody(owner *source, current *history, pending *entry, body *file, now time.Time) {
 	if !owner.isVerified {
 		a.verifyRestoredFiles(owner, pending, body)
+		a.adoptUnusedFiles(owner, pending, now)
 	}
 	var resources entryResources
 	if resources, pending.resourceError = a.collectResources(current, pending, body, now); pending.resourceError != nil {

@@ -1,6 +1,7 @@
 package hlspush
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -59,8 +60,12 @@ func (a *Adapter) assignRun(owner *source, started *history) {
 	}
 }
 
-// startRun starts a run with first and with the histories that began at about the same time.
+// startRun starts a run with first, and with the histories that began at about the same time or after the previous run's last listing.
 func (a *Adapter) startRun(first *history, isResumed bool) {
+	cutoff := first.startedAt
+	if stoppedAt := a.findRunListingTime(); !stoppedAt.IsZero() && stoppedAt.Before(cutoff) && first.restart == nil {
+		cutoff = stoppedAt
+	}
 	first.run = &run{output: a.output.StartRun(isResumed, first.startedAt), startedAt: first.startedAt}
 	if a.newestRun != nil {
 		a.newestRun.successor = first.run
@@ -69,10 +74,18 @@ func (a *Adapter) startRun(first *history, isResumed bool) {
 	for _, owner := range a.sources {
 		other := owner.getHistory()
 		isUnanchored := other != nil && other.run != nil && other.anchor == nil
-		if isUnanchored && other.hasJoinedLate() && first.startedAt.Sub(other.startedAt) <= settleDelay {
+		if isUnanchored && other.hasJoinedLate() && cutoff.Sub(other.startedAt) <= settleDelay {
 			other.run = a.newestRun
 		}
 	}
+}
+
+// findRunListingTime returns when a source that has supplied the newest run last listed a segment, or the zero time.
+func (a *Adapter) findRunListingTime() (listedAt time.Time) {
+	for _, owner := range a.listAnchoredSources(a.newestRun) {
+		listedAt = getLaterTime(listedAt, owner.getHistory().getLastEntry().listedAt)
+	}
+	return listedAt
 }
 
 // identifyHistory decides the run and the rendition name of current before its first segment, and reports whether
@@ -94,10 +107,26 @@ func (a *Adapter) identifyHistory(owner *source, current *history, now time.Time
 	isNewProcess := current.restart == nil && (len(current.firstListing.entries) == 1 || isNewPlaylist && current.listsRunStart()) ||
 		current.restart != nil && current.process.first == current
 	isLateInNewestRun := current.run == a.newestRun && current.hasJoinedLate()
-	if isNewProcess && isLateInNewestRun && !owner.isSubtitles && a.hasRunStopped(owner, now) {
+	if !isNewProcess || !isLateInNewestRun || owner.isSubtitles {
+		return true
+	}
+	hasStopped := a.hasRunStopped(owner, now)
+	if listedAt := a.findRunListingTime(); !hasStopped && a.mayFollowRun(current, listedAt) {
+		// Only the next segment of the run shows that current is an added rendition.
+		if hasStopped = now.Sub(listedAt) >= a.findListingTimeout(slices.Collect(maps.Keys(a.sources)), listedAt); !hasStopped && !a.isDraining && !current.isFull() {
+			return false
+		}
+	}
+	if hasStopped {
 		a.startRun(current, false) // The encoder restarted with other playlist names than the newest run's.
 	}
 	return true
+}
+
+// mayFollowRun reports whether the process of current, which no multivariant playlist describes, may have started after
+// listedAt, the last listing of the newest run.
+func (a *Adapter) mayFollowRun(current *history, listedAt time.Time) bool {
+	return a.uploaded == nil && a.adopted == nil && !listedAt.IsZero() && current.startedAt.Sub(listedAt) > current.entries[0].duration*3/4
 }
 
 // defersRestart reports whether s has a listing from about listedAt that only comparison.mayBeOvertaken keeps from starting a run.

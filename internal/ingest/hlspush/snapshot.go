@@ -31,6 +31,8 @@ type Snapshot struct {
 	IsBurst bool `json:"burst,omitempty"`
 	// Resources maps upload paths to initialization sections and keys.
 	Resources map[string][]byte `json:"resources,omitempty"`
+	// Unused maps upload paths to the small files that no segment has used.
+	Unused map[string]UnusedFile `json:"unused,omitempty"`
 	// Names maps media playlist paths to rendition names.
 	Names map[string]string `json:"names,omitempty"`
 	// Standby is zero without a second encoder.
@@ -43,7 +45,7 @@ func (a *Adapter) GetRevision() uint64 { return a.files.revision }
 // TakeSnapshot returns the persistent state. It shares only immutable data with a.
 func (a *Adapter) TakeSnapshot() Snapshot {
 	snapshot := Snapshot{
-		AdoptedMultivariant: a.adopted, ObservedAt: a.observedAt, Names: maps.Clone(a.names), IsBurst: a.isBurst, Standby: a.takeStandbySnapshot(),
+		AdoptedMultivariant: a.adopted, ObservedAt: a.observedAt, Names: maps.Clone(a.names), IsBurst: a.isBurst, Standby: a.takeStandbySnapshot(), Unused: a.listUnusedFiles(),
 		ListedCounts: map[string]int{}, LongestDurations: map[string]time.Duration{}, Anchors: map[string]Anchor{}, Resources: map[string][]byte{},
 	}
 	for path := range a.names {

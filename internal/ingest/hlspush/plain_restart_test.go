@@ -1,0 +1,93 @@
+package hlspush
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestLongSubtitlesDoNotDelayARestartWithOtherNames(t *testing.T) {
+	f := newFixture(t)
+	first := f.startEncoder("x", 0, "a")
+	first.run(10)
+	first.renditions = []string{"a", "subtitles"}
+	f.put("master.m3u8", first.formatMultivariant())
+	f.put("0.vtt", "WEBVTT")
+	f.put("subtitles.m3u8", "#EXTM3U\n#EXT-X-TARGETDURATION:10\n#EXTINF:10,\n0.vtt\n")
+	f.startEncoder("y", 0, "c").run(3)
+	if actual := f.describe("c"); !strings.HasSuffix(actual, "yc0 yc1 yc2") {
+		t.Errorf("expected three segments 3 s after the restart, got %q", actual)
+	}
+}
+
+func TestVariantsOfARestartWithOtherNamesShareTheirRun(t *testing.T) {
+	for _, lag := range []time.Duration{300 * time.Millisecond, 600 * time.Millisecond} {
+		f := newFixture(t)
+		f.startEncoder("x", 0, "a", "b").run(5)
+		second := f.startEncoder("y", 0, "d", "c")
+		f.put("master.m3u8", second.formatMultivariant())
+		f.advance(time.Second)
+		for number := range 5 {
+			second.putBoth("d", number)
+			f.advance(lag)
+			second.putBoth("c", number)
+			f.advance(time.Second - lag)
+		}
+		for number := range 5 {
+			early, late := f.findPublished("d", fmt.Sprint("yd", number)), f.findPublished("c", fmt.Sprint("yc", number))
+			if early.MSN != late.MSN || early.DiscontinuitySequence != late.DiscontinuitySequence {
+				t.Fatalf("lag=%s: expected one MSN and discontinuity sequence for segment %d, got %s and %s", lag, number, f.describe("d"), f.describe("c"))
+			}
+		}
+	}
+}
+
+func TestQuickRestartWithAnotherNameAndNoMultivariantPlaylistStartsARun(t *testing.T) {
+	f := newFixture(t)
+	for index, rendition := range []string{"a", "c"} {
+		e := f.startEncoder("xy"[index:index+1], 0, rendition)
+		for number := range 5 {
+			f.advance(time.Second)
+			e.putBoth(rendition, number)
+		}
+	}
+	if last, first := f.findPublished("a", "xa4"), f.findPublished("c", "yc0"); first.MSN <= last.MSN || first.DiscontinuitySequence <= last.DiscontinuitySequence {
+		t.Errorf("expected a discontinuity and an MSN above %d, got MSN %d of %s", last.MSN, first.MSN, f.describe("c"))
+	}
+}
+
+func TestEarlierEndListDoesNotEndAnOutage(t *testing.T) {
+	f := newFixture(t)
+	first := f.startEncoder("x", 0, "a", "b")
+	first.run(3)
+	first.putEndList()
+	f.startEncoder("y", 0, "a").run(3)
+	f.advance(2 * time.Minute)
+	if actual := f.describe("a"); !strings.HasSuffix(actual, "ya2") {
+		t.Errorf("expected no end after the second encoder's segments, got %s", actual)
+	}
+}
+
+func TestSectionSurvivesARestartBeforeTheFirstSegment(t *testing.T) {
+	for _, hasPredecessor := range []bool{false, true} {
+		for downtime, expectsMedia := range map[time.Duration]bool{0: true, 10 * time.Second: false} {
+			f := newFixture(t)
+			if hasPredecessor {
+				f.startProtectedEncoder("x", 0).run(8)
+			}
+			e := f.startProtectedEncoder("y", 0)
+			f.advance(400 * time.Millisecond)
+			snapshot := f.savedSnapshot
+			if f.now = f.now.Add(downtime); !expectsMedia {
+				e.label = "z" // The publisher has missed its files.
+			}
+			f.restoreSnapshot(snapshot)
+			e.run(3)
+			f.expectMatchingResources()
+			if actual := f.describe("a"); strings.HasSuffix(actual, "ya0 ya1 ya2") != expectsMedia {
+				t.Errorf("hasPredecessor=%t, downtime=%s: expected segments=%t, got %q and %q", hasPredecessor, downtime, expectsMedia, actual, f.problems)
+			}
+		}
+	}
+}

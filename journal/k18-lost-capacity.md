@@ -30,4 +30,5 @@ The edge has promised a burst before it can know of the loss. At 70% full and a 
 
 No redirect can reach a viewer whose playlist has been answered, and the loss can begin just after the last answer. On a link, those segments are then in the sockets already, where TCP ignores the buffers.
 Avoiding every stall needs a reset of responses, which breaks P4 and ends the players without a backup, or a join limit of 50% where the target is 65%. Keeping the segments out of the sockets until earlier ones
-are acknowledged would allow the shortest buffer to go first, but would slow every healthy burst. It was not built. [W3](row-w03-edge-loses-most-capacity.md) has the latest runs.
+are acknowledged would allow the shortest buffer to go first, but would slow every healthy burst. It was not built.
+The edge now [aborts responses](n182-slow-edge-exceeds-six-seconds.md), but only where the wait would be longer than a failover. An earlier abort would stall Shaka Player, which needs 1.3 to 2.2 s for that. [W3](row-w03-edge-loses-most-capacity.md) has the latest runs.

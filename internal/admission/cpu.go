@@ -16,6 +16,8 @@ const (
 	maxSlowReaderShare = 0.9
 	// A byte to a distant viewer costs interruptFactor times its write. The busy time of an idle worker omits those interrupts.
 	interruptFactor = 1.3
+	// A longer time than maxPreemptionDuration without a worker's report is a pause of the process.
+	maxPreemptionDuration = 500 * time.Millisecond
 )
 
 // cpuMeter measures the work that the transport does for sessions in a second of busy time. Busy time
@@ -38,7 +40,9 @@ func (m *cpuMeter) addSample(increase Usage, audience Audience, demand Demand, e
 	scale := 1 / (1 - min(audience.SlowReaderShare, maxSlowReaderShare))
 	done := Demand{scale * float64(increase.BytesSent), scale * float64(increase.RequestCount)}
 	busyTime := increase.BusyTime / time.Duration(max(increase.StartedWorkerCount, 1))
-	if increase.BacklogAge >= elapsed || busyTime.Seconds() >= watchingShare*elapsed.Seconds() {
+	// On a starved CPU, the node's other work can keep a worker from running between two ticks. Its backlog has not ended.
+	isPreempted := increase.BacklogAge > 0 && increase.BusyTime == 0 && elapsed < maxPreemptionDuration
+	if increase.BacklogAge >= elapsed || isPreempted || busyTime.Seconds() >= watchingShare*elapsed.Seconds() {
 		// Viewers who are behind reload less often. A CPU that sends them all their bytes is not late.
 		m.extendBacklog(max(done.computeWork(), done.ByteRate/max(demand.ByteRate, 1)*demand.computeWork()), busyTime, elapsed)
 	} else {

@@ -145,6 +145,7 @@ func (h *Handler) scheduleMedia(request *transport.Request, t *target, prepared 
 	schedule := t.session.RequestSegment(t.session.SelectMedia(&prepared.media), len(response.Body()), getRoundTripTime(request), now)
 	if schedule.RetryDelay == 0 {
 		result := transport.Result{Response: response, DueAt: schedule.DueAt, IsStartup: schedule.IsLowPriority, IsFirstSegment: schedule.IsFirstSegment, DeliveryObserver: (*deliveryObserver)(t.session)}
+		result.IsAbortable = !schedule.IsFirstSegment && isBrowserScript(request) // Other players would end, or ask this edge again.
 		t.session.Record.Load().ObserveByteRateUse(session.ComputeByteRateUse(&prepared.media, len(response.Body())))
 		if prepared.media.IsVariant {
 			t.session.Record.Load().ObserveVariant(prepared.media.Rendition, prepared.media.Duration,

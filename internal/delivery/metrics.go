@@ -26,7 +26,7 @@ type metrics struct {
 	collectors                  []prometheus.Collector
 	joins, transfers, redirects prometheus.Counter
 	overflows, cdnBytes         prometheus.Counter
-	latencyFallbacks            prometheus.Counter
+	latencyFallbacks, aborts    prometheus.Counter
 	refusals                    [reasonCount]prometheus.Counter
 	refusedJoinCount            atomic.Int64
 	delay                       prometheus.Histogram
@@ -48,6 +48,8 @@ func newMetrics(h *Handler) *metrics {
 			Help: "Valid session tokens that this node did not know, mostly from another edge."}),
 		latencyFallbacks: prometheus.NewCounter(prometheus.CounterOpts{Name: "segrelay_latency_fallbacks_total",
 			Help: "Joins that asked for parts and got whole segments, because the node is nearly full."}),
+		aborts: prometheus.NewCounter(prometheus.CounterOpts{Name: "segrelay_viewer_late_aborts_total",
+			Help: "Responses that this edge aborted while it was late, so that their players failed over to their other edge."}),
 		overflows: prometheus.NewCounter(prometheus.CounterOpts{Name: "segrelay_cdn_redirects_total", Help: "Joins and playlist requests that were redirected to the CDN because no edge had room."}),
 		cdnBytes:  prometheus.NewCounter(prometheus.CounterOpts{Name: "segrelay_cdn_bytes_total", Help: "Bytes of the playlists and files that were served under /cdn/."}),
 		redirects: prometheus.NewCounter(prometheus.CounterOpts{Name: "segrelay_viewer_redirects_total",
@@ -63,7 +65,7 @@ func newMetrics(h *Handler) *metrics {
 	newGauge := func(name, help string, read func(Status) float64) prometheus.Collector {
 		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return read(h.GetStatus(time.Now())) })
 	}
-	m.collectors = []prometheus.Collector{m.joins, m.transfers, m.redirects, m.latencyFallbacks, m.overflows, m.cdnBytes, m.delay, refusals,
+	m.collectors = []prometheus.Collector{m.joins, m.transfers, m.redirects, m.aborts, m.latencyFallbacks, m.overflows, m.cdnBytes, m.delay, refusals,
 		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "segrelay_joins_refused_total", Help: "Joins that got 503 because no edge had room."},
 			func() float64 { return float64(m.refusedJoinCount.Load()) }),
 		newGauge("segrelay_viewers", "Sessions that fetched a segment or joined recently.", func(s Status) float64 { return float64(s.Viewers) }),

@@ -57,7 +57,7 @@ func (n *Node) startViewerRole(cluster *config.Cluster) (*viewerRole, error) {
 		Handler: transport.AddHeaderField(v.handler, transport.HeaderField{Name: "Segrelay-Edge", Value: n.self.Name}),
 		Address: n.self.Listen, Logger: n.logger, Engine: transport.Engine(viewer.Transport),
 		CongestionControl: viewer.CongestionControl, MaxPacingRate: int(viewer.MaxPacingRate / 8),
-		MaxUnsentBytes: int(viewer.MaxUnsentBytes), MaxConnections: viewer.MaxConnections, IsLate: v.handler.IsLate,
+		MaxUnsentBytes: int(viewer.MaxUnsentBytes), MaxConnections: viewer.MaxConnections, IsLate: v.handler.IsLate, ApproveAbort: v.handler.ApproveAbort,
 	}
 	if certificate != nil {
 		options.TLS = &tls.Config{GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {

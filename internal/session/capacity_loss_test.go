@@ -53,11 +53,11 @@ func TestSuddenLossOfMostCPULeavesNobodySixSecondsBehind(t *testing.T) {
 	e.limitCPU(40)
 	e.runFor(6 * time.Second)
 	isDownloading := func(v *simulatedViewer) bool { return v.remainingBytes > 0 && v.nextMSN <= promisedMSN }
-	var violation error
-	if count := countViewers(e.viewers, isDownloading); count > 0 {
-		violation = fmt.Errorf("expected every viewer to have the segment after 6 s, got %d without it", count)
+	const maxFailoverDuration = 2500 * time.Millisecond // Shaka Player is the slowest.
+	failsOverLate := func(v *simulatedViewer) bool { return v.abortedAt.Add(maxFailoverDuration).After(e.now) }
+	if downloadCount, lateCount := countViewers(e.viewers, isDownloading), countViewers(e.viewers, failsOverLate); downloadCount > 0 || lateCount > 0 {
+		t.Errorf("expected every viewer to have the segment after 6 s, got %d downloads and %d failovers in progress", downloadCount, lateCount)
 	}
-	testutil.ExpectFailure(t, "N182", violation)
 	e.runFor(6 * time.Second)
 	if expiredCount, downloadCount := countViewers(e.viewers, hasExpiredSession), countViewers(e.viewers, isDownloading); expiredCount > 0 || downloadCount > 0 {
 		t.Errorf("expected no expired session and no download of MSN %d after 12 s, got %d and %d", promisedMSN, expiredCount, downloadCount)

@@ -19,6 +19,7 @@ const (
 	// The simulated CPU spends as much on a request, and on a join, as on sending this many bytes.
 	simulatedRequestCost, simulatedJoinCost = 30e3, 300e3
 	simulatedInterruptShare                 = 0.25
+	simulatedSweepInterval                  = 500 * time.Millisecond
 )
 
 // simulatedEdge is a fluid model of a transport, a CPU and a link around the real Table and Controller.
@@ -112,6 +113,7 @@ func (e *simulatedEdge) runFor(duration time.Duration) {
 				viewer.recordPlaylist()
 			}
 		}
+		e.abortLateResponses()
 		e.startResponses()
 		if e.usage.BacklogAge += simulationStep; len(e.queued) == 0 || e.cpuBudget > 0 {
 			e.usage.BacklogAge = 0
@@ -132,6 +134,27 @@ func (e *simulatedEdge) samplePaths() {
 	if e.usage.PathSamples += int64(len(e.transferring)); e.queueSeconds > 0.01 && !e.hasProxy {
 		e.usage.LocalQueueSamples += int64(len(e.transferring) / 3)
 	}
+}
+
+// abortLateResponses makes the viewers that have another edge fail over, as transport.Options.ApproveAbort does.
+//
+//go:norace
+func (e *simulatedEdge) abortLateResponses() {
+	isSweep := e.now.Sub(e.start)%simulatedSweepInterval == 0
+	e.queued = slices.DeleteFunc(e.queued, func(v *simulatedViewer) bool {
+		if isSweep && !v.isAbortApproved && v.canMove && !v.schedule.IsFirstSegment && v.session.ShouldAbort(v.sentAt, v.schedule.DueAt, e.now) {
+			v.session.Release(e.now)
+			v.isAbortApproved = true
+		}
+		if !v.isAbortApproved || e.cpuBudget <= 0 {
+			return false
+		}
+		e.usage.BusyTime += e.spendCPU(requestsPerSegment * simulatedRequestCost)
+		v.session.RecordDelivery(Delivery{EndedAt: e.now})
+		v.checkBuffer()
+		v.remainingBytes, v.bufferEnd, v.wasReduced, v.abortedAt = 0, time.Time{}, true, e.now
+		return true
+	})
 }
 
 func (e *simulatedEdge) startResponses() {

@@ -47,6 +47,9 @@ type simulatedViewer struct {
 	windowBytes                   float64
 	lossFactor                    float64
 	joinedAt, polledAt, bufferEnd time.Time
+	// abortedAt is when the edge aborted its download, or zero.
+	abortedAt       time.Time
+	isAbortApproved bool
 
 	startupTime                        time.Duration
 	hasStalled, wasRefused, wasReduced bool

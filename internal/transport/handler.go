@@ -79,6 +79,8 @@ type Result struct {
 	IsCatchUp bool
 	// DeliveryObserver, if not nil, is told once how the delivery of Response ended.
 	DeliveryObserver DeliveryObserver
+	// IsAbortable lets Options.ApproveAbort end Response.
+	IsAbortable bool
 
 	// Wait must only ever be closed, never sent on. Requests that wait for the same event should
 	// share one channel. A nil Wait waits for Deadline alone.

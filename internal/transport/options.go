@@ -38,6 +38,9 @@ type Options struct {
 	Engine Engine
 	// IsLate, if not nil, reports whether the node cannot keep up with its viewers. It must not block.
 	IsLate func() bool
+	// ApproveAbort, if not nil, is called twice a second for each result with IsAbortable of which under half is sent. The handler
+	// returned it at readyAt. If ApproveAbort returns true, EngineEpoll aborts the response after its header. It must not block.
+	ApproveAbort func(result *Result, readyAt, now time.Time) bool
 	// TrackConnection, if not nil, receives the addresses of each accepted connection, and returns the
 	// function to call when it closes. Both are called concurrently and must not block.
 	TrackConnection func(local, remote netip.AddrPort) (untrack func())

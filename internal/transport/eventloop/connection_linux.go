@@ -181,7 +181,7 @@ func (c *connection) enforceDeadlines() {
 		c.close()
 	case c.hasIdleExpired() && (c.isClosing || c.awaitsClientHello()), c.hasFinishedClosing():
 		c.close()
-	case c.hasIdleExpired(), slices.ContainsFunc(c.exchanges, c.isOverdue):
+	case c.hasIdleExpired(), slices.ContainsFunc(c.exchanges, c.isOverdue), c.requestAborts():
 		c.requestTurn()
 	}
 }

@@ -42,6 +42,8 @@ func (c *connection) advanceExchanges() error {
 		e := c.exchanges[index]
 		if c.isOverdue(e) {
 			c.loop.counters.SlowConsumers.Add(1)
+		} else if e.IsAbortApproved {
+			c.sendRecords(e, 0) // Without the header, a browser would repeat an HTTP/1.1 request at this node.
 		} else if !e.NeedsHandler() || c.callHandler(e) == nil {
 			index++
 			continue

@@ -27,6 +27,9 @@ const (
 	pollInterval = 250 * time.Microsecond
 	// yieldInterval bounds how long busy loops keep the node's other goroutines from running.
 	yieldInterval = time.Millisecond
+	// On a starved CPU one turn outlasts yieldInterval, and the other goroutines would get nearly all of the time. An overloaded
+	// loop therefore runs minOverloadedTurnCount turns between two yields, as a healthy one does.
+	minOverloadedTurnCount = 16
 	// minBulkBytes is the output from which the time of a turn is mostly for its bytes.
 	minBulkBytes = 32 << 10
 	// responseCostBytes is the number of further bytes that cost as much as a response's own system call and bookkeeping.
@@ -79,6 +82,8 @@ type eventLoop struct {
 	yieldedAt  time.Time
 	migratedAt time.Time
 	sweepAt    time.Time
+	// turnCount is the number of turns since the latest yield.
+	turnCount int
 	// sessionTime and sessionlessTime are the times of the present iteration's turns, and the recent ones include earlier iterations.
 	sessionTime, sessionlessTime, recentTurnTime, recentSessionlessTime time.Duration
 	// caughtUpAt is the latest time at which queue and deferred had no work for a session.
@@ -227,7 +232,7 @@ func (l *eventLoop) park() {
 
 // yieldIfDue lets the node's other goroutines run. It is called between any two turns.
 func (l *eventLoop) yieldIfDue() {
-	if l.now.Sub(l.yieldedAt) < yieldInterval {
+	if l.turnCount++; l.now.Sub(l.yieldedAt) < yieldInterval || l.turnCount < minOverloadedTurnCount && l.isOverloaded() {
 		return
 	}
 	// While a loop is parked or not started, its processor is free for the other goroutines.
@@ -235,7 +240,7 @@ func (l *eventLoop) yieldIfDue() {
 		l.poller.Yield()
 		l.now = time.Now()
 	}
-	l.yieldedAt = l.now
+	l.yieldedAt, l.turnCount = l.now, 0
 	l.separateFromOtherLoops()
 }
 

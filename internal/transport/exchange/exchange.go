@@ -57,6 +57,8 @@ type Exchange struct {
 	// UnsentBody is the suffix of the body that remains to be sent.
 	UnsentBody   []byte
 	IsHeaderSent bool
+	// IsAbortApproved is true once transport.Options.ApproveAbort has returned true.
+	IsAbortApproved bool
 	// ClosesConnection makes this the connection's last exchange.
 	ClosesConnection bool
 	// BodyBytes and the times are those of transport.Delivery.

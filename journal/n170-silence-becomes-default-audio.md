@@ -8,6 +8,6 @@
 
 **Fix.** A publisher inherits only whether each variant contains audio, which is what browsers depend on.
 
-**Cost.** If the next publisher's encoder lacks a separate audio rendition, that rendition stops instead of getting silence (N190).
+**Cost.** A separate audio rendition that the next encoder lacked stopped instead of getting silence, until N190 was fixed.
 
 **Test.** `TestNextPublisherAddsNoSilenceBesideAnAudioConnection` in `internal/ingest/packager`. The reproduction passes with a restart, with a standby, and with the video at the bare address.

@@ -110,6 +110,7 @@ type Resource struct {
 	Extension string `json:"extension"`
 	Data      []byte `json:"data"`
 	// Path is where the encoder uploaded the file. It lets a publisher restore the file from its own records.
+	// A section that the publisher built for separate audio names the connection whose video it belongs to.
 	Path string `json:"path,omitempty"`
 }
 

@@ -22,6 +22,8 @@ type audioLayout struct {
 
 func (s *Source) listAudioTracks() []*track { return s.tracks[countVideoTracks(s.tracks):] }
 
+func (s *Source) isAudioOnly() bool { return len(s.tracks) > 0 && !s.tracks[0].isVideo() }
+
 func (l audioLayout) hasSameVariant(other audioLayout) bool {
 	return l.variantName == other.variantName
 }
@@ -55,8 +57,7 @@ func (s *Source) chooseAudioLayout(now time.Time) audioLayout {
 		return audioLayout{isMultiplexed: !slices.ContainsFunc(audio[index+1:], (*track).isMeasured), audioIndex: index, format: audio[index].probe[0].format}
 	}
 	// Silence reserves the track for declared audio, unless it would displace another connection's as the default.
-	isAudioOnly := func(other *Source) bool { return len(other.tracks) > 0 && !other.tracks[0].isVideo() }
-	if len(audio) != 1 || audio[0].Codec != CodecAAC || s.isRejected(audio[0], now) || slices.ContainsFunc(s.packager.sources, isAudioOnly) {
+	if len(audio) != 1 || audio[0].Codec != CodecAAC || s.isRejected(audio[0], now) || slices.ContainsFunc(s.packager.sources, (*Source).isAudioOnly) {
 		return audioLayout{}
 	}
 	config := audio[0].Config

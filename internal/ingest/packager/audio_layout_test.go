@@ -141,14 +141,8 @@ func TestNextPublisherKeepsTheTracksOfEachVariant(t *testing.T) {
 		if durations["video"] < expected {
 			t.Errorf("audio counts %v: expected %s of video, got %v", audioCounts, expected, durations)
 		}
-		var violation error
 		if audioCounts[0] == 2 && durations["audio"] < expected {
-			violation = fmt.Errorf("audio counts %v: expected %s of default audio, got %v", audioCounts, expected, durations)
-		}
-		if audioCounts == [2]int{2, 0} {
-			testutil.ExpectFailure(t, "N190", violation)
-		} else if violation != nil {
-			t.Error(violation)
+			t.Errorf("audio counts %v: expected %s of default audio, got %v", audioCounts, expected, durations)
 		}
 	}
 }

@@ -169,6 +169,9 @@ func (r *rendition) marshalPart(next part, audioEnd time.Duration, now time.Time
 		if r.init, err = marshalInit(tracks); err != nil {
 			return nil, err
 		}
+		if !r.main.isVideo() && r.source.hasVideo {
+			r.init.Path = formatAudioPath(r.source.getVariantName())
+		}
 	}
 	r.fragmentCount++
 	return marshalFragment(r.fragmentCount, next.start, r.run.timestampOrigin, tracks)

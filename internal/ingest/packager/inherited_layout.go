@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/ac3"
@@ -26,6 +27,11 @@ func (p *Packager) ObserveGrant(grant sequencer.Grant, now time.Time) {
 		current.recordAudioLayout()
 	}
 	inherited := readAudioLayouts(grant.Heads)
+	for index, layout := range inherited {
+		if !layout.isMultiplexed && slices.ContainsFunc(p.sources, (*Source).isAudioOnly) {
+			inherited[index].format = nil // Silence would displace that connection as the default.
+		}
+	}
 	if slices.ContainsFunc(inherited, p.conflictsWithLayout) {
 		for _, current := range p.sources {
 			current.deactivate(now)
@@ -42,7 +48,7 @@ func (p *Packager) ObserveGrant(grant sequencer.Grant, now time.Time) {
 
 func (p *Packager) conflictsWithLayout(inherited audioLayout) bool {
 	return slices.ContainsFunc(p.audioLayouts, func(own audioLayout) bool {
-		return own.hasSameVariant(inherited) && own.isMultiplexed != inherited.isMultiplexed
+		return own.hasSameVariant(inherited) && (own.isMultiplexed != inherited.isMultiplexed || own.format == nil && inherited.format != nil)
 	})
 }
 
@@ -54,11 +60,19 @@ func readAudioLayouts(heads map[string]segment.Record) (layouts []audioLayout) {
 		if !hasVideo || !head.Multivariant.HasRendition(name) {
 			continue
 		}
-		// A separate audio rendition may come from another connection, so the variant's own gets no silence for it.
-		layouts = append(layouts, audioLayout{variantName: name, isMultiplexed: audio != nil, format: audio})
+		layout := audioLayout{variantName: name, isMultiplexed: audio != nil, format: audio}
+		// The variant's connection gets no silence for a separate rendition that another connection has supplied.
+		audioName := strings.TrimPrefix(name+"-audio", defaultVariantName+"-")
+		if separate := heads[audioName]; audio == nil && head.Multivariant.HasRendition(audioName) && separate.Init != nil && separate.Init.Path == formatAudioPath(name) {
+			_, layout.format = readTracks(&separate)
+		}
+		layouts = append(layouts, layout)
 	}
 	return layouts
 }
+
+// formatAudioPath returns the Resource.Path of the separate audio renditions that the connection of variantName supplies.
+func formatAudioPath(variantName string) string { return "/connection/" + variantName + "/audio" }
 
 // readTracks describes the initialization section of head. audio is nil without a track that the packager can fill with silence.
 func readTracks(head *segment.Record) (hasVideo bool, audio *format) {

@@ -101,6 +101,7 @@ func (n *Node) buildReport() *status.Report {
 	}
 	if n.upstream == nil {
 		report.Ingest, report.SharedSubjects = n.monitor.sampleIngest(time.Now()), *n.audienceCounter.shared.Load()
+		report.RevocationHolders = *n.revocationCopier.holders.Load()
 		return &report
 	}
 	report.Parent = n.upstream.Parent()

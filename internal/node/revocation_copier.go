@@ -24,10 +24,15 @@ type revocationCopier struct {
 	node *Node
 	// isSaved is true once the revocations are on disk, either complete or after one attempt to copy them.
 	isSaved atomic.Bool
+	// mayHaveLostRules is true from a start without rules, as with an empty disk, until no replica has one that the origin lacks.
+	mayHaveLostRules bool
+	// holders names the edges that had such a rule at the last attempt while mayHaveLostRules was true.
+	holders atomic.Pointer[[]string]
 }
 
 func (n *Node) startRevocationCopier() *revocationCopier {
-	c := &revocationCopier{node: n}
+	c := &revocationCopier{node: n, mayHaveLostRules: len(n.audience.Revocations.List()) == 0}
+	c.holders.Store(new([]string))
 	completed := n.audience.GetRevocationSync()
 	attempted, markAttempted := context.WithCancel(context.Background())
 	n.runUntilClose(func(context.Context) {
@@ -44,7 +49,7 @@ func (n *Node) startRevocationCopier() *revocationCopier {
 		defer markAttempted()
 		for ctx.Err() == nil {
 			c.copyRevocations(ctx)
-			if markAttempted(); n.audience.GetRevocationSync() != nil {
+			if markAttempted(); n.audience.GetRevocationSync() != nil || len(*c.holders.Load()) > 0 {
 				protocol.Sleep(ctx, revocationRetryInterval)
 			} else {
 				protocol.Sleep(ctx, revocationCopyInterval)
@@ -55,11 +60,12 @@ func (n *Node) startRevocationCopier() *revocationCopier {
 }
 
 // copyRevocations asks all replicas, and marks the revocations as complete if it has those of a read quorum.
+// A quorum assumes that its members have kept their disks, so an origin that may have lost rules needs those of every replica that answers.
 func (c *revocationCopier) copyRevocations(ctx context.Context) {
 	self, revocations := c.node.self.Name, &c.node.audience.Revocations
 	replicas := audience.ListRevocationReplicas(c.node.cluster.Load())
 	others := slices.DeleteFunc(slices.Clone(replicas), func(node config.Node) bool {
-		return node.Name == self || node.Tier == config.TierEdge && c.node.audience.GetRevocationSync() == nil
+		return node.Name == self || node.Tier == config.TierEdge && c.node.audience.GetRevocationSync() == nil && !c.mayHaveLostRules
 	})
 	answers := audience.Client{Bundle: c.node.bundle, Timeout: revocationCopyTimeout}.FetchRevocations(ctx, others, revocations.ComputeDigest())
 	for _, node := range others {
@@ -68,7 +74,16 @@ func (c *revocationCopier) copyRevocations(ctx context.Context) {
 			revocations.Merge(answers[node.Name])
 		}
 	}
-	if replicas.IsReadQuorum(func(name string) bool {
+	var holders []string
+	if c.mayHaveLostRules {
+		for _, node := range others {
+			if node.Tier == config.TierEdge && !revocations.IncludesRevocations(answers[node.Name]) {
+				holders = append(holders, node.Name)
+			}
+		}
+		c.mayHaveLostRules = len(holders) > 0 || len(answers) < len(others)
+	}
+	if c.holders.Store(&holders); len(holders) == 0 && replicas.IsReadQuorum(func(name string) bool {
 		rules, hasAnswered := answers[name]
 		return name == self || hasAnswered && revocations.IncludesRevocations(rules)
 	}) {

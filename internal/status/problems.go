@@ -108,6 +108,7 @@ func (n Node) listConditions(expectedDigest, commonGenerations, commonVersion st
 	if n.Ingest != nil {
 		check(n.Ingest.DiskError != "", HealthCritical, "disk error: "+n.Ingest.DiskError)
 	}
+	check(len(n.RevocationHolders) > 0, HealthCritical, "lacks revocations that only edges have: "+formatNames(n.RevocationHolders))
 	check(n.IsDuplicated, HealthCritical, "several processes run under this name")
 	check(n.Draining, HealthWarning, "draining")
 	check(n.NotReady != "" && !n.Draining, HealthCritical, "not ready: "+n.NotReady)

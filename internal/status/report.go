@@ -29,6 +29,8 @@ type Report struct {
 	StreamViewers map[string]map[string]int `json:"stream_viewers,omitempty"`
 	// SharedSubjects is set by origins.
 	SharedSubjects []audience.SharedSubject `json:"shared_subjects,omitempty"`
+	// RevocationHolders is set by an origin that started without revocations. It names edges that have one that it lacks.
+	RevocationHolders []string `json:"revocation_holders,omitempty"`
 	// Headroom is the number of further joins that an edge expects to admit. It is nil on other
 	// tiers, and on an edge that has no configured limit and too little load to measure one.
 	Headroom *int `json:"headroom,omitempty"`

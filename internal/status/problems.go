@@ -65,15 +65,12 @@ func (t *Tree) findProblems(cluster *config.Cluster, reports map[string]*Report,
 	nodesByCondition := map[condition][]string{}
 	for index := range t.Nodes {
 		node := &t.Nodes[index]
-		if node.Health == HealthDisabled {
-			continue
-		}
 		for _, found := range node.listConditions(cluster.Digest, commonGenerations, commonVersion) {
 			if nodesByCondition[found] == nil {
 				conditions = append(conditions, found)
 			}
 			nodesByCondition[found] = append(nodesByCondition[found], node.Name)
-			if node.Health != HealthCritical {
+			if node.Health != HealthCritical && node.Health != HealthDisabled {
 				node.Health = found.severity
 			}
 		}
@@ -96,7 +93,11 @@ func (t *Tree) findProblems(cluster *config.Cluster, reports map[string]*Report,
 }
 
 func (n Node) listConditions(expectedDigest, commonGenerations, commonVersion string) []condition {
-	if !n.Reporting {
+	// A disabled node is expected to stop, but serves its viewers until then.
+	isEnabled := n.Health != HealthDisabled
+	if !isEnabled && (!n.Reporting || n.Draining) {
+		return nil
+	} else if !n.Reporting {
 		return []condition{{HealthCritical, "not reporting"}}
 	}
 	var conditions []condition
@@ -114,7 +115,7 @@ func (n Node) listConditions(expectedDigest, commonGenerations, commonVersion st
 	check(n.NotReady != "" && !n.Draining, HealthCritical, "not ready: "+n.NotReady)
 	check(n.DelayMilliseconds != nil && *n.DelayMilliseconds > maxDelayMilliseconds, HealthWarning, "segments arrive more than 1 s after their upload, or the clock is off")
 	check(len(n.MissingKernelSettings) > 0, HealthWarning, "kernel settings missing: "+strings.Join(n.MissingKernelSettings, ", "))
-	check(n.RefusesJoins, HealthWarning, "refusing joins")
+	check(n.RefusesJoins && isEnabled, HealthWarning, "refusing joins")
 	check(n.isOnFallback(), HealthWarning, "on a fallback instead of "+n.PreferredParent)
 	check(n.RecentFailover != "" && !n.isOnFallback(), HealthWarning, "failed over in the last minute: "+n.RecentFailover)
 	check(n.ReloadError != "", HealthWarning, "reload failed: "+n.ReloadError)

@@ -1,0 +1,13 @@
+# N220: `status` hid the problems of a disabled node that still ran
+
+**Found by** an independent tester, which is a model.
+
+**Symptom.** A JWT secret was replaced, and the reload of a disabled edge failed. That edge admitted joins with the removed secret, and `status` had no problem.
+
+**Cause.** `findProblems` skipped every disabled node.
+
+**Fix.** A disabled node that reports and is not draining has the problems of any other node, except `refusing joins`. Its health stays `disabled`.
+
+**Cost.** `status --check` fails for a critical problem of such a node until it is stopped.
+
+**Test.** `TestRunningDisabledEdgeReportsItsProblems` in `internal/status`. The tester's reproduction passes.

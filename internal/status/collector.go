@@ -69,6 +69,7 @@ func (c *Collector) Collect(ctx context.Context) (*Tree, error) {
 	group.Wait()
 	reports := decodeNewestReports(answers)
 	tree := BuildTree(c.cluster, c.rankings, reports)
+	tree.checkOperatorCertificate(c.bundle.NotAfter())
 	if len(reports) == 0 {
 		return tree, fmt.Errorf("no node answered:\n%w", errors.Join(failures[:min(len(failures), config.MaxOrigins)]...))
 	}

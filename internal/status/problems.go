@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
 )
@@ -88,8 +89,20 @@ func (t *Tree) findProblems(cluster *config.Cluster, reports map[string]*Report,
 	if slices.Sort(unknownNames); len(unknownNames) > 0 {
 		addProblem(HealthWarning, unknownNames, "%s: running, but not in this cluster file", formatNames(unknownNames))
 	}
-	// HealthCritical sorts before HealthWarning.
+	t.sortProblems()
+}
+
+// sortProblems relies on HealthCritical sorting before HealthWarning.
+func (t *Tree) sortProblems() {
 	slices.SortStableFunc(t.Problems, func(a, b Problem) int { return cmp.Compare(a.Severity, b.Severity) })
+}
+
+// checkOperatorCertificate adds a problem if expiry, that of the bundle with which the tree was collected, is near or past.
+func (t *Tree) checkOperatorCertificate(expiry time.Time) {
+	for _, found := range listSettingsConditions(nil, CountDaysUntil(expiry)) {
+		t.Problems = append(t.Problems, Problem{Severity: found.severity, Message: config.OperatorName + ": " + found.text})
+	}
+	t.sortProblems()
 }
 
 func (n Node) listConditions(expectedDigest, commonGenerations, commonVersion string) []condition {

@@ -7,7 +7,7 @@
 **Fix.** If a reload changes both keys of a node, a process keeps the previous address and probes the new one every 250 ms. It switches when the node completes a TLS handshake there. A `peer_address` that changes alone still applies at once.
 
 **Cost.** Four connection attempts a second from each process for each such node that it dials, and up to 250 ms more before it reconnects. If a machine is replaced and `peer_listen` changes too, the old machine stays in use until the new one answers.
-A process that starts with the new file, and a command such as `status`, know only the new address, and cannot reach the node until it restarts.
+A process that starts with the new file, and a command such as `status`, know only the new address: see [N201](n201-pending-peer-listen.md).
 
 **Tests.** `TestChildKeepsItsParentUntilANewPeerListenAddressApplies` in `internal/node`, which fails without the fix, and `TestReloadDefersOnlyAnAddressThatChangesWithPeerListen` in `internal/peeraddress`.
 The tester's reproduction passes for origins and for regionals, also when the two nodes then restart in turn.

@@ -58,6 +58,7 @@ type Node struct {
 	viewer   *viewerRole
 	// peerAddresses passes a reloaded cluster file to origin or upstream.
 	peerAddresses *peeraddress.Tracker
+	pendingPort   pendingPeerPort
 	// isIdleEdge is true for an edge without viewers' connections.
 	isIdleEdge       atomic.Bool
 	loads            *loadExchange
@@ -139,6 +140,7 @@ func (n *Node) start(cluster *config.Cluster) (err error) {
 	}
 	n.peerAddresses = peeraddress.NewTracker(cluster, n.bundle.ClientTLS, n.reconfigureSource)
 	n.onClose(n.peerAddresses.Close)
+	n.onClose(n.pendingPort.close)
 	return nil
 }
 
@@ -171,6 +173,7 @@ func (n *Node) Reload() error {
 	if keys := config.ListRestartKeys(n.startCluster, cluster, self.Name); len(keys) > 0 {
 		n.logger.Warn("some changes apply only after a restart", "keys", keys)
 	}
+	n.openPendingPeerPort(self.PeerListen)
 	// An origin may fetch from any other node.
 	dialed := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node config.Node) bool { return node.Disabled || node.Name == self.Name })
 	if tier, hasParents := topology.FindParentTier(cluster, n.self.Tier); hasParents {

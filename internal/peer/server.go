@@ -89,18 +89,26 @@ type Server struct {
 	topics, subscriberTopics Topics
 }
 
-// Listen binds the address. Connections wait until Start.
-func Listen(options ServerOptions) (*Server, error) {
-	socket, err := (&net.ListenConfig{Control: configureSocket}).Listen(context.Background(), "tcp", options.Address)
+func bindAddress(address string, logger *slog.Logger) (net.Listener, error) {
+	socket, err := (&net.ListenConfig{Control: configureSocket}).Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}
 	if err := checkCongestionControl(socket); err != nil && !socket.Addr().(*net.TCPAddr).IP.IsLoopback() {
-		options.Logger.Warn("BBR is unavailable, so long links with packet loss will fall behind; see the kernel settings in docs/deployment.md", "error", err)
+		logger.Warn("BBR is unavailable, so long links with packet loss will fall behind; see the kernel settings in docs/deployment.md", "error", err)
+	}
+	return listener.New(burstListener{socket}, logger), nil
+}
+
+// Listen binds the address. Connections wait until Start.
+func Listen(options ServerOptions) (*Server, error) {
+	socket, err := bindAddress(options.Address, options.Logger)
+	if err != nil {
+		return nil, err
 	}
 	metrics := promauto.With(options.Registerer)
 	s := &Server{
-		startedAt: time.Now(), store: options.Store, mux: http.NewServeMux(), listener: listener.New(burstListener{socket}, options.Logger),
+		startedAt: time.Now(), store: options.Store, mux: http.NewServeMux(), listener: socket,
 		refreshDue: make(chan struct{}, 1), watchers: map[*watcher]struct{}{}, newestWatchers: map[string]*watcher{},
 		stop: func() {}, tlsConfig: options.TLS, onReported: options.OnReported, onChildLost: options.OnChildLost, topicDigester: options.ComputeTopicDigests,
 		segmentsSent: metrics.NewCounter(prometheus.CounterOpts{
@@ -148,6 +156,15 @@ func (s *Server) Start(source Source) {
 	s.source, s.stop = source, stop
 	go s.runFeed(ctx)
 	go func() { _ = s.server.ServeTLS(s.listener, "", "") }()
+}
+
+// AddListener makes a started server answer at address too, until the caller closes the result. Accepted connections outlast that.
+func (s *Server) AddListener(address string, logger *slog.Logger) (net.Listener, error) {
+	socket, err := bindAddress(address, logger)
+	if err == nil {
+		go func() { _ = s.server.ServeTLS(socket, "", "") }()
+	}
+	return socket, err
 }
 
 // Addr returns the bound address.

@@ -1,6 +1,6 @@
 // Package peeraddress defers a reloaded peer_address until its node listens there.
 //
-// A change of peer_listen applies only when that node restarts, so the peer_address that changes with it may be closed until then.
+// A node opens a changed peer_listen when it reloads or restarts, so the peer_address that changes with it may be closed until then.
 package peeraddress
 
 import (

@@ -22,7 +22,7 @@ const (
 	// summaryTopic carries routing.Digest.Summary.
 	loadTopic, summaryTopic = "loads", "zones"
 	// urlTopic carries routing.Table.BuildURLReport. Followed by a slash and a zone's ID, it carries a message of BuildURLDigests.
-	urlTopic = "urls"
+	urlTopic = "edges"
 	// zoneListTopic carries routing.Table.BuildZoneList.
 	zoneListTopic = "zone-list"
 	// minExchangeInterval lets the edges of one failed zone share a message.

@@ -1,12 +1,10 @@
 package node
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 
 	"github.com/segrelay/segrelay/internal/routing"
-	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 func TestBackupHasItsRunningURLUntilANewListenAddressApplies(t *testing.T) {
@@ -28,12 +26,16 @@ func TestBackupHasItsRunningURLUntilANewListenAddressApplies(t *testing.T) {
 		parent.table.SetNetwork(routing.NewNetwork(listEdges(cluster)))
 		home.table.SetNetwork(routing.NewNetwork(listEdges(cluster)))
 		home.router.SetNetwork(routing.NewNetwork(listEdges(cluster)), cluster.Nodes[0].Name)
-		var violation error
-		if actual, closedURL := chooseBackupURL(), cluster.Nodes[1].URL; actual == closedURL {
-			violation = fmt.Errorf("expected the backup URL %q, got the closed URL %q", runningURL, closedURL)
-		} else if actual != runningURL {
-			t.Fatalf("expected the backup URL %q after the reload, got %q", runningURL, actual)
+		if actual := chooseBackupURL(); actual != runningURL {
+			t.Errorf("expected the backup URL %q after the reload, got %q", runningURL, actual)
 		}
-		testutil.ExpectFailure(t, "N187", violation)
+		home = newExchangeEdge(t, cluster, 0)
+		if actual := chooseBackupURL(); actual != runningURL {
+			t.Errorf("expected the backup URL %q after a restart of the home, got %q", runningURL, actual)
+		}
+		runLoadExchange(parent, home)
+		if chosen, _ := home.router.ChooseBackup(home.router.GetSelf().ZoneID); chosen.URL != cluster.Nodes[1].URL {
+			t.Errorf("expected the new backup URL %q once the backup has stopped, got %q", cluster.Nodes[1].URL, chosen.URL)
+		}
 	})
 }

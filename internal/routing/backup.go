@@ -34,7 +34,7 @@ func rankBackups(network *Network, self *Edge) (groups [][]*Edge) {
 
 // ChooseBackup returns an edge outside this one's failure domain. It takes them in turn, so that the viewers spread evenly.
 // A viewer from another homeZone gets an edge there, to which steering can return it. An edge that is reported
-// down still beats none, because the reports may be what has failed.
+// down still beats none, because the reports may be what has failed. Among those it prefers one that only runs at another URL.
 func (r *Router) ChooseBackup(homeZone ZoneID) (Edge, bool) {
 	s := r.current.Load()
 	groups := s.listBackups()
@@ -57,7 +57,20 @@ func (r *Router) ChooseBackup(homeZone ZoneID) (Edge, bool) {
 			}
 		}
 	}
-	return *best[int(r.backupTurn.Add(1))%len(best)], true
+	if running := s.listEdgesAtRunningURLs(); len(running) > 0 {
+		best = running
+	}
+	return s.describeEdge(best[int(r.backupTurn.Add(1))%len(best)]), true
+}
+
+// listEdgesAtRunningURLs returns the enabled edges in s.runningURLs that do not share this edge's URL, by ID.
+func (s *snapshot) listEdgesAtRunningURLs() (edges []*Edge) {
+	for _, id := range slices.Sorted(maps.Keys(s.runningURLs)) {
+		if edge := s.edgesByID[id]; edge != nil && edge != s.self && s.runningURLs[id] != s.self.URL {
+			edges = append(edges, edge)
+		}
+	}
+	return edges
 }
 
 // findZone returns the zone with the given ID, or nil.

@@ -53,6 +53,8 @@ type snapshot struct {
 	disabledEdges map[EdgeID]disabledEdge
 	// isAtOtherURL is the result of listEdgesAtOtherURLs. Those edges count as down.
 	isAtOtherURL map[EdgeID]bool
+	// runningURLs is the result of listRunningURLs.
+	runningURLs map[EdgeID]string
 	// rebalanceBudget is the number of sessions that Rebalance may still move before the next snapshot.
 	rebalanceBudget atomic.Int32
 	// network has the sums over all other edges.
@@ -120,7 +122,7 @@ func (t *Table) buildSnapshot(network *Network, self *Edge, now time.Time) *snap
 	s := &snapshot{
 		Network: network, self: self, takenAt: now, views: make([]zoneView, len(network.zones)),
 		loads: make([]Load, edgeCount), sentCounts: make([]atomic.Int32, edgeCount), carriedCounts: make([]int, edgeCount),
-		isAtOtherURL: t.listEdgesAtOtherURLs(),
+		isAtOtherURL: t.listEdgesAtOtherURLs(), runningURLs: t.listRunningURLs(now),
 	}
 	own := &s.views[self.zone.index]
 	for index, edge := range self.zone.edges {
@@ -253,11 +255,11 @@ func (r *Router) GetSelf() Edge { return *r.current.Load().self }
 // HasSharedURL reports whether several edges have one URL, so that a load balancer may move a session between them.
 func (r *Router) HasSharedURL() bool { return r.current.Load().hasSharedURL }
 
-// Find returns the edge with the given ID, which may be disabled, and whether it is reported healthy.
+// Find returns the edge with the given ID, which may be disabled, with the URL at which it runs, and whether it is reported healthy.
 func (r *Router) Find(id EdgeID) (edge Edge, isHealthy, exists bool) {
 	s := r.current.Load()
 	if found := s.edgesByID[id]; found != nil {
-		return *found, s.getLoad(found).IsHealthy, true
+		return s.describeEdge(found), s.getLoad(found).IsHealthy, true
 	}
 	if found, exists := s.disabledEdges[id]; exists {
 		return *found.Edge, found.isHealthy, true

@@ -6,16 +6,14 @@ import (
 	"maps"
 	"slices"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 // Nodes may run different versions of the cluster file. Each edge therefore reports the URL at which it runs, and every
 // node forwards that, also for an edge that its own file lacks. The messages change only when an edge starts or changes its URL.
 
 const (
-	// A urlRecord on the wire is the edge's ID (4 bytes), the version (8), the zone (2) and the hash of the URL (4).
-	urlRecordSize = 18
+	// A urlRecord on the wire is the edge's ID (4 bytes), the version (8), the zone (2), the URL's length (2) and the URL.
+	urlRecordHeaderSize = 16
 	// maxUnlistedCount bounds the records of edges that the cluster file lacks. The newest are kept.
 	maxUnlistedCount = 1024
 )
@@ -24,15 +22,14 @@ const (
 type urlRecord struct {
 	version uint64
 	zone    ZoneID
-	urlHash uint32
+	url     string
 }
 
 func (r urlRecord) appendTo(message []byte, id EdgeID) []byte {
 	message = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(message, uint32(id)), r.version)
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(message, uint16(r.zone)), r.urlHash)
+	message = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(message, uint16(r.zone)), uint16(len(r.url)))
+	return append(message, r.url...)
 }
-
-func hashURL(url string) uint32 { return uint32(xxhash.Sum64String(url)) }
 
 // urlIndex is derived from a Table's urlRecords and its Network. It is immutable.
 type urlIndex struct {
@@ -63,7 +60,7 @@ func (t *Table) getURLIndex() *urlIndex {
 			continue
 		case edge == nil:
 			index.unlistedIDs = append(index.unlistedIDs, id)
-		case hashURL(edge.URL) != record.urlHash || edge.ZoneID != record.zone:
+		case edge.URL != record.url || edge.ZoneID != record.zone:
 			index.isAtOtherURL[id] = true
 		}
 		if edge == nil || edge.ZoneID != record.zone {
@@ -87,9 +84,28 @@ func (t *Table) setURLRecord(id EdgeID, record urlRecord) {
 
 // setOwnURL supersedes any record of self that has another URL, whatever the clock of its author. The caller holds t.mu.
 func (t *Table) setOwnURL(self *Edge, now time.Time) {
-	if stored, urlHash := t.urlRecords[self.ID], hashURL(self.URL); stored.urlHash != urlHash || stored.zone != self.ZoneID {
-		t.setURLRecord(self.ID, urlRecord{max(uint64(now.UnixMilli()), stored.version+1), self.ZoneID, urlHash})
+	if stored := t.urlRecords[self.ID]; stored.url != self.URL || stored.zone != self.ZoneID {
+		t.setURLRecord(self.ID, urlRecord{max(uint64(now.UnixMilli()), stored.version+1), self.ZoneID, self.URL})
 	}
+}
+
+// listRunningURLs returns the URL of each edge that reports itself healthy at another URL than that in the cluster file. The caller holds t.mu.
+func (t *Table) listRunningURLs(now time.Time) map[EdgeID]string {
+	urls := map[EdgeID]string{}
+	for id := range t.getURLIndex().isAtOtherURL {
+		edge, url := t.network.edgesByID[id], t.urlRecords[id].url
+		if summary := t.refreshSummary(edge.zone, now).summary; url != edge.URL && summary != nil && summary.getLoad(id).IsHealthy {
+			urls[id] = url
+		}
+	}
+	return urls
+}
+
+// describeEdge returns edge with the URL at which it runs.
+func (s *snapshot) describeEdge(edge *Edge) Edge {
+	described := *edge
+	described.URL = cmp.Or(s.runningURLs[edge.ID], edge.URL)
+	return described
 }
 
 // listUnlistedAsDown adds the edges that report the zone z, and that the cluster file lacks there, to the exceptions of s. An edge whose file lists them
@@ -108,9 +124,14 @@ func (t *Table) listUnlistedAsDown(z *zone, s *summary) *summary {
 func (t *Table) MergeURLs(message []byte) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for ; len(message) >= urlRecordSize; message = message[urlRecordSize:] {
-		record := urlRecord{binary.BigEndian.Uint64(message[4:]), ZoneID(binary.BigEndian.Uint16(message[12:])), binary.BigEndian.Uint32(message[14:])}
+	for len(message) >= urlRecordHeaderSize {
+		size := urlRecordHeaderSize + int(binary.BigEndian.Uint16(message[14:]))
+		if size > len(message) {
+			return
+		}
+		record := urlRecord{binary.BigEndian.Uint64(message[4:]), ZoneID(binary.BigEndian.Uint16(message[12:])), string(message[urlRecordHeaderSize:size])}
 		t.setURLRecord(EdgeID(binary.BigEndian.Uint32(message)), record)
+		message = message[size:]
 	}
 }
 

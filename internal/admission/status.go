@@ -45,10 +45,7 @@ type Status struct {
 // GetStatus returns the present state. It takes no lock.
 func (c *Controller) GetStatus() Status {
 	limits, capacity, reserved, joinDemand := c.limits.Load(), c.capacity.Load(), c.reserved.load(), *c.joinDemand.Load()
-	demand, meanDemand := reserved.sumDemand(), joinDemand
-	if count := float64(reserved.count); count >= minViewerCount {
-		meanDemand = Demand{demand.ByteRate / count, demand.RequestRate / count}
-	}
+	demand, meanDemand := reserved.sumDemand(), c.computeMeanDemand(reserved)
 	countRoom := func(demand Demand, priority priority) int {
 		return int(math.Floor(min(c.countRoom(reserved, demand, priority), MaxHeadroom)))
 	}

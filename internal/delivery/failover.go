@@ -76,6 +76,8 @@ func (h *Handler) getLoad() routing.Load {
 // ExchangeLoads writes this edge's load to table, and reads those of the others. Call it at least every routing.ExchangeInterval.
 func (h *Handler) ExchangeLoads(table *routing.Table, now time.Time) {
 	table.SetOwnLoad(h.settings.Load().Self.Name, h.router.GetOwnLoad(), now)
+	table.SetOwnReserve(h.settings.Load().Self.Name, h.controller.GetReserve(), now)
+	h.router.SetViewerDemand(h.controller.GetViewerDemand())
 	h.startFaultComparison()
 	contact := routing.Contact{
 		HasLiveMedia:  h.options.Source.GetLiveStatus().HasTimelyStream,

@@ -33,16 +33,12 @@ func listEdges(cluster *config.Cluster) (edges []routing.Edge) {
 func loadRoutingSettings(cluster *config.Cluster, settings *delivery.Settings) (err error) {
 	others := slices.DeleteFunc(listEdges(cluster), func(edge routing.Edge) bool { return edge.Name == settings.Self.Name })
 	settings.OtherEdges = slices.DeleteFunc(slices.Clone(others), func(edge routing.Edge) bool { return edge.IsDisabled })
-	hasLimit := slices.ContainsFunc(cluster.Nodes, func(node config.Node) bool {
-		viewer := cluster.GetViewer(node)
-		return node.Tier == config.TierEdge && (viewer.MaxViewers > 0 || viewer.MaxBandwidth > 0)
-	})
+	sizes := listEdgeSizes(cluster)
 	hasZoneReserve := cluster.Routing.Reserve == config.ReserveZone
 	for index := range settings.OtherEdges {
 		settings.OtherEdges[index].HasZoneReserve = hasZoneReserve
-		settings.OtherEdges[index].HasMeasuredSize = !hasLimit
+		settings.OtherEdges[index].HasMeasuredSize = sizes == nil
 	}
-	sizes := listEdgeSizes(cluster)
 	settings.Limits.ReserveRatio = routing.ComputeReserveRatio(settings.Self, others, hasZoneReserve,
 		func(edge routing.Edge) float64 { return cmp.Or(sizes[edge.Name], 1) })
 	if cdn := cluster.CDN; len(cdn.TokenSHA256) > 0 {

@@ -1,30 +1,76 @@
 package routing
 
-// measuredReserveRatio is the most viewers that an edge admits for each one that fits in the others' reserves. The excess
-// fits in the slack above those reserves, and covers the error of their measurement.
-const measuredReserveRatio = 1.25
+import (
+	"math"
+	"time"
 
-// computeCoveredCount returns how many of this edge's viewers the other edges could take over, or 0 if that is unknown. Without
-// configured limits, ComputeReserveRatio assumes equal edges, so an edge that is larger than the others must limit itself.
-// The count is unknown while another edge has failed, is slow or has not measured itself, and if a summary hides that.
-func (s *snapshot) computeCoveredCount() int {
-	reserveCount := 0
-	for _, z := range s.zones {
-		if z != s.self.zone && len(z.edges) > 1 {
+	"github.com/segrelay/segrelay/internal/admission"
+)
+
+// Unless all edges have limits of one kind, ComputeReserveRatio assumes equal edges, so an edge that is larger than the others
+// must limit itself. Each edge reports its reserve as resources and not as viewers, because the edges' viewers differ in their rates.
+
+const (
+	// measuredReserveRatio is the most viewers that an edge admits for each one that fits in the others' reserves. The excess
+	// fits in the slack above those reserves, and covers the error of their measurement.
+	measuredReserveRatio = 1.25
+	// maxReserveReporterCount bounds the traffic of the reports, which reach every edge. The reserves of that many edges
+	// cover one that is 18 times as large as they are.
+	maxReserveReporterCount = 64
+	// An edge reports its reserve again when a resource has changed by maxReserveDriftRatio.
+	maxReserveDriftRatio = 1.05
+)
+
+// SetOwnReserve records the reserve of this node, the edge called name. Call it after SetOwnLoad.
+func (t *Table) SetOwnReserve(name string, reserve admission.Resources, now time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	edge := t.network.edgesByName[name]
+	if edge == nil || len(t.network.edgesByID) > maxReserveReporterCount {
+		return
+	}
+	hasDrifted := func(a, b float64) bool { return max(a, b) > maxReserveDriftRatio*min(a, b) }
+	record := t.urlRecords[edge.ID]
+	if stored := record.reserve; hasDrifted(stored.ViewerCount, reserve.ViewerCount) || hasDrifted(stored.ByteRate, reserve.ByteRate) || hasDrifted(stored.WorkRate, reserve.WorkRate) {
+		record.version, record.reserve = max(uint64(now.UnixMilli()), record.version+1), reserve
+		t.setURLRecord(edge.ID, record)
+	}
+}
+
+// SetViewerDemand sets the resources of one of this edge's viewers, for the next Update.
+func (r *Router) SetViewerDemand(demand admission.Resources) {
+	r.updateMu.Lock()
+	defer r.updateMu.Unlock()
+	r.viewerDemand = demand
+}
+
+// computeCoveredCount returns how many viewers with demand the other edges of s could take over, or 0 if that is unknown.
+// It is unknown while another edge has failed, is slow or knows of no limit. The caller holds t.mu.
+func (t *Table) computeCoveredCount(s *snapshot, demand admission.Resources) int {
+	if len(s.edgesByID) == 1 || len(t.network.edgesByID) > maxReserveReporterCount {
+		return 0
+	}
+	reserveCount := 0.0
+	for _, edge := range s.edgesByID {
+		if edge == s.self {
+			continue
+		}
+		load, reserve := s.getLoad(edge), t.urlRecords[edge.ID].reserve
+		if !edge.HasMeasuredSize || !load.IsHealthy || load.IsSlow || reserve == (admission.Resources{}) {
 			return 0
 		}
-		for _, edge := range z.edges {
-			load := s.getLoad(edge)
-			if z != s.self.zone {
-				load.JoinRoom, load.SessionRoom = s.views[z.index].joinRoom, s.views[z.index].sessionRoom
-			}
-			if edge == s.self {
-				continue
-			} else if !edge.HasMeasuredSize || !load.IsHealthy || load.IsSlow || load.SessionRoom <= max(load.JoinRoom, 0) {
-				return 0
-			}
-			reserveCount += load.SessionRoom - load.JoinRoom
-		}
+		reserveCount += reserve.CountFitting(demand)
 	}
-	return int(measuredReserveRatio * float64(reserveCount))
+	if !(reserveCount < math.MaxUint16) {
+		return 0
+	}
+	return max(int(measuredReserveRatio*reserveCount), 1)
+}
+
+// LimitJoinRoom returns load.JoinRoom, lowered so that the other edges could take over all viewers of this one.
+func (r *Router) LimitJoinRoom(load Load) int {
+	if coveredCount := r.current.Load().coveredCount; coveredCount > 0 {
+		return min(load.JoinRoom, max(coveredCount-load.Viewers, 0))
+	}
+	return load.JoinRoom
 }

@@ -32,7 +32,7 @@ type Edge struct {
 	Zone string
 	// HasZoneReserve is true if the edge's reserve is its share of the largest zone.
 	HasZoneReserve bool
-	// HasMeasuredSize is true if no edge of the cluster has a configured limit.
+	// HasMeasuredSize is true unless all edges of the cluster have configured limits of one kind.
 	HasMeasuredSize bool
 	// IsDisabled is true for an edge that keeps its viewers and gets no new ones. Only a Table's Network lists such edges.
 	IsDisabled bool

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/admission"
 )
 
 const (
@@ -87,6 +89,7 @@ type Router struct {
 	// table is that of the last Update, at updatedAt.
 	table                                   *Table
 	updatedAt, periodStartedAt, unhealthyAt time.Time
+	viewerDemand                            admission.Resources
 }
 
 // NewRouter returns a router for the edge whose present load getLoad returns. A limit above 65,535 viewers
@@ -106,7 +109,7 @@ func (r *Router) drawFraction() float64 { return float64(r.drawUint64()>>11+1) /
 func (r *Router) SetNetwork(network *Network, selfName string) {
 	r.updateMu.Lock()
 	defer r.updateMu.Unlock()
-	s := r.table.buildSnapshot(network, network.edgesByName[selfName], r.updatedAt)
+	s := r.table.buildSnapshot(network, network.edgesByName[selfName], r.viewerDemand, r.updatedAt)
 	s.listBackups = sync.OnceValue(func() [][]*Edge { return rankBackups(network, s.self) })
 	if previous := r.current.Load(); previous != nil {
 		s.isolation = previous.isolation
@@ -115,7 +118,7 @@ func (r *Router) SetNetwork(network *Network, selfName string) {
 }
 
 // buildSnapshot returns the table's figures for the edges of network, which differ from its own during a reload.
-func (t *Table) buildSnapshot(network *Network, self *Edge, now time.Time) *snapshot {
+func (t *Table) buildSnapshot(network *Network, self *Edge, viewerDemand admission.Resources, now time.Time) *snapshot {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	edgeCount, limitSum := len(self.zone.edges), 0
@@ -145,7 +148,7 @@ func (t *Table) buildSnapshot(network *Network, self *Edge, now time.Time) *snap
 		s.network = zoneTotals{joinRoom: s.network.joinRoom + view.joinRoom, healthyCount: s.network.healthyCount + view.healthyCount, slowCount: s.network.slowCount + view.slowCount}
 	}
 	s.disabledEdges = t.listDisabledEdges(self, now)
-	s.coveredCount = s.computeCoveredCount()
+	s.coveredCount = t.computeCoveredCount(s, viewerDemand)
 	s.meanJoinLimit, s.digestAt = limitSum/max(own.healthyCount, 1), t.digestAt
 	return s
 }
@@ -192,9 +195,8 @@ func (r *Router) GetOwnLoad() Load {
 		view := &s.views[s.self.zone.index]
 		load.JoinRoom = max(s.meanJoinLimit-load.Viewers, minAssumedRoom)
 		load.SessionRoom, load.BusyRange = min(load.SessionRoom, load.JoinRoom), view.busyRange/max(view.healthyCount, 1)
-	} else if coveredCount := r.current.Load().coveredCount; coveredCount > 0 {
-		load.JoinRoom = min(load.JoinRoom, max(coveredCount-load.Viewers, 0))
 	}
+	load.JoinRoom = r.LimitJoinRoom(load)
 	departureCount := int(r.departureCounts[0].Load() + r.departureCounts[1].Load())
 	load.Viewers, load.JoinRoom = load.Viewers+departureCount, load.JoinRoom-departureCount
 	return load.getUsableLoad()
@@ -206,7 +208,7 @@ func (r *Router) Update(table *Table, contact Contact, now time.Time) (hasLostEd
 	r.updateMu.Lock()
 	defer r.updateMu.Unlock()
 	previous, own := r.current.Load(), r.GetOwnLoad()
-	s := table.buildSnapshot(previous.Network, previous.self, now)
+	s := table.buildSnapshot(previous.Network, previous.self, r.viewerDemand, now)
 	r.table, r.updatedAt, s.listBackups = table, now, previous.listBackups
 	s.loads[s.self.index] = Load{Viewers: own.Viewers, JoinRoom: own.JoinRoom}
 	for index, load := range s.loads {

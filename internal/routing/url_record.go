@@ -4,30 +4,40 @@ import (
 	"cmp"
 	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/admission"
 )
 
 // Nodes may run different versions of the cluster file. Each edge therefore reports the URL at which it runs, and every
-// node forwards that, also for an edge that its own file lacks. The messages change only when an edge starts or changes its URL.
+// node forwards that, also for an edge that its own file lacks. The messages change only when an edge starts or changes its URL,
+// or with SetOwnReserve.
 
 const (
-	// A urlRecord on the wire is the edge's ID (4 bytes), the version (8), the zone (2), the URL's length (2) and the URL.
-	urlRecordHeaderSize = 16
+	// A urlRecord on the wire is the edge's ID (4 bytes), the version (8), the zone (2), the URL's length (2),
+	// the three resources of the reserve (float32) and the URL.
+	urlRecordHeaderSize = 28
 	// maxUnlistedCount bounds the records of edges that the cluster file lacks. The newest are kept.
 	maxUnlistedCount = 1024
 )
 
-// urlRecord is an edge's report of its URL. The higher version wins.
+// urlRecord is an edge's report of its URL and its reserve. The higher version wins.
 type urlRecord struct {
 	version uint64
 	zone    ZoneID
 	url     string
+	// reserve is zero unless the edge reports it.
+	reserve admission.Resources
 }
 
 func (r urlRecord) appendTo(message []byte, id EdgeID) []byte {
 	message = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(message, uint32(id)), r.version)
 	message = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(message, uint16(r.zone)), uint16(len(r.url)))
+	for _, amount := range []float64{r.reserve.ViewerCount, r.reserve.ByteRate, r.reserve.WorkRate} {
+		message = binary.BigEndian.AppendUint32(message, math.Float32bits(float32(amount)))
+	}
 	return append(message, r.url...)
 }
 
@@ -85,7 +95,7 @@ func (t *Table) setURLRecord(id EdgeID, record urlRecord) {
 // setOwnURL supersedes any record of self that has another URL, whatever the clock of its author. The caller holds t.mu.
 func (t *Table) setOwnURL(self *Edge, now time.Time) {
 	if stored := t.urlRecords[self.ID]; stored.url != self.URL || stored.zone != self.ZoneID {
-		t.setURLRecord(self.ID, urlRecord{max(uint64(now.UnixMilli()), stored.version+1), self.ZoneID, self.URL})
+		t.setURLRecord(self.ID, urlRecord{max(uint64(now.UnixMilli()), stored.version+1), self.ZoneID, self.URL, stored.reserve})
 	}
 }
 
@@ -129,7 +139,13 @@ func (t *Table) MergeURLs(message []byte) {
 		if size > len(message) {
 			return
 		}
-		record := urlRecord{binary.BigEndian.Uint64(message[4:]), ZoneID(binary.BigEndian.Uint16(message[12:])), string(message[urlRecordHeaderSize:size])}
+		readAmount := func(offset int) float64 {
+			return float64(math.Float32frombits(binary.BigEndian.Uint32(message[offset:])))
+		}
+		record := urlRecord{
+			version: binary.BigEndian.Uint64(message[4:]), zone: ZoneID(binary.BigEndian.Uint16(message[12:])), url: string(message[urlRecordHeaderSize:size]),
+			reserve: admission.Resources{ViewerCount: readAmount(16), ByteRate: readAmount(20), WorkRate: readAmount(24)},
+		}
 		t.setURLRecord(EdgeID(binary.BigEndian.Uint32(message)), record)
 		message = message[size:]
 	}

@@ -1,0 +1,45 @@
+package admission
+
+import "math"
+
+// Resources is an amount of each resource that limits a node: its viewer count, its link's bytes a second, and its CPU's work a second.
+type Resources struct{ ViewerCount, ByteRate, WorkRate float64 }
+
+// CountFitting returns how many times demand fits in r. It may be infinite.
+func (r Resources) CountFitting(demand Resources) float64 {
+	return min(r.ViewerCount/max(demand.ViewerCount, 1), r.ByteRate/max(demand.ByteRate, 1), r.WorkRate/max(demand.WorkRate, 1))
+}
+
+// GetReserve returns what viewers from other edges may use beyond the join limit. A resource without a known limit is infinite.
+func (c *Controller) GetReserve() Resources {
+	limits, measured := c.limits.Load(), c.capacity.Load()
+	if !limits.IsMeasured || c.reserved.count.Load() < minViewerCount {
+		measured = &capacity{linkRate: math.Inf(1), workRate: math.Inf(1)}
+	}
+	join, watching := limits.getJoinPriority(), limits.getWatchingPriority()
+	reserve := Resources{math.Inf(1), math.Inf(1), (watching.measuredShare - join.measuredShare) * measured.workRate}
+	if limits.MaxViewers > 0 {
+		reserve.ViewerCount = math.Ceil(float64(limits.MaxViewers) * (watching.countFactor - join.countFactor))
+	}
+	computeByteLimit := func(priority priority) float64 {
+		return min(priority.rateFactor*convertBitRate(limits.MaxBitsPerSecond), priority.measuredShare*measured.linkRate)
+	}
+	if joinLimit := computeByteLimit(join); !math.IsInf(joinLimit, 1) {
+		reserve.ByteRate = computeByteLimit(watching) - joinLimit
+	}
+	return reserve
+}
+
+// GetViewerDemand returns the Resources of one viewer, by which Status counts its room.
+func (c *Controller) GetViewerDemand() Resources {
+	demand := c.computeMeanDemand(c.reserved.load())
+	return Resources{1, demand.ByteRate, demand.computeWork()}
+}
+
+// computeMeanDemand returns the demand of a join if the viewers are too few.
+func (c *Controller) computeMeanDemand(reserved totals) Demand {
+	if demand, count := reserved.sumDemand(), float64(reserved.count); count >= minViewerCount {
+		return Demand{demand.ByteRate / count, demand.RequestRate / count}
+	}
+	return *c.joinDemand.Load()
+}

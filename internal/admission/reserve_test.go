@@ -1,0 +1,31 @@
+package admission
+
+import (
+	"math"
+	"testing"
+)
+
+func TestReserveIsWhatArrivalsMayAddToTheJoinLimit(t *testing.T) {
+	demand := Demand{ByteRate: 100_000, RequestRate: 2}
+	for name, test := range map[string]struct {
+		limits             Limits
+		linkRate, workRate float64
+	}{
+		"max_viewers":   {Limits{MaxViewers: 40, ReserveRatio: 1}, math.Inf(1), math.Inf(1)},
+		"max_bandwidth": {Limits{MaxBitsPerSecond: 80e6, ReserveRatio: 0.1}, math.Inf(1), math.Inf(1)},
+		"link":          {Limits{IsMeasured: true, ReserveRatio: 1}, 20e6, math.Inf(1)},
+		"CPU":           {Limits{IsMeasured: true, ReserveRatio: 0.5}, math.Inf(1), 20e6},
+	} {
+		c := NewController(test.limits)
+		c.capacity.Store(&capacity{linkRate: test.linkRate, workRate: test.workRate, joinWorkRate: test.workRate})
+		for c.AdmitJoin(Claim{Demand: demand}) {
+		}
+		actual, arrivalCount := c.GetReserve().CountFitting(c.GetViewerDemand()), 0.0
+		for c.AdmitWatching(Claim{Demand: demand}) {
+			arrivalCount++
+		}
+		if !(math.Abs(actual-arrivalCount) <= 1) {
+			t.Errorf("%s: expected a reserve for %v viewers, got %v", name, arrivalCount, actual)
+		}
+	}
+}

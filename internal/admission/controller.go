@@ -134,6 +134,9 @@ func (c *Controller) replaceIfFits(previous *Claim, claim Claim, priority priori
 // countRoom returns how many more sessions with demand fit beside reserved. It is negative if a limit is exceeded.
 func (c *Controller) countRoom(reserved totals, demand Demand, priority priority) float64 {
 	limits, capacity := c.limits.Load(), c.capacity.Load()
+	if priority.mayReclaim {
+		reserved.watching.ByteRate -= float64(c.reserved.reclaimableUnits.Load()) / unitsPerOne
+	}
 	room := limits.countRoom(reserved, demand, priority)
 	switch {
 	case !limits.IsMeasured || reserved.count < minViewerCount:

@@ -33,10 +33,12 @@ type priority struct {
 	// countsJoins is false if the class may take the measured capacity of joins that have requested nothing,
 	// so that a flood of joins displaces nobody who is watching.
 	countsJoins bool
+	// mayReclaim is true if the class may take Claim.ReclaimableRate.
+	mayReclaim bool
 }
 
 func (l *Limits) getJoinPriority() priority {
-	return priority{1, 1, l.excludeReserve(joinShare), true}
+	return priority{1, 1, l.excludeReserve(joinShare), true, false}
 }
 
 // excludeReserve lowers measuredShare, if necessary, so that the viewers of a failed edge fit above it.
@@ -52,12 +54,12 @@ func (l *Limits) computeReserveFactor() float64 {
 
 func (l *Limits) getWatchingPriority() priority {
 	factor := max(l.computeReserveFactor(), 1+minReserveRatio)
-	return priority{factor, factor, watchingShare, false}
+	return priority{factor, factor, watchingShare, false, true}
 }
 
 // getChangePriority is for the change of a claim, which adds no viewer.
 func (l *Limits) getChangePriority(measuredShare float64) priority {
-	return priority{math.Inf(1), l.getWatchingPriority().rateFactor, measuredShare, false}
+	return priority{math.Inf(1), l.getWatchingPriority().rateFactor, measuredShare, false, false}
 }
 
 // getSwitchPriority is for a switch to a higher rendition, which must leave the reserve free.

@@ -146,7 +146,7 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 	e.updateLateness(isFallingBehind, measured.computeUtilization(load), limits.ReserveRatio > 0, elapsed)
 	e.isLate = e.isLate && isEnforced
 	measured.isLate, measured.isSlow = e.isLate, e.detectSlowness(reserved.watching, isEnforced, now)
-	measured.isConstrained = c.countRoom(reserved, Demand{}, priority{math.Inf(1), 0.5, 0.5, true}) < 0
+	measured.isConstrained = c.countRoom(reserved, Demand{}, priority{math.Inf(1), 0.5, 0.5, true, false}) < 0
 	measured.isOverbooked = isEnforced && measured.computeUtilization(reserved.sumExpectedDemand()) > onTimeShare
 	c.capacity.Store(measured)
 

@@ -31,6 +31,8 @@ type Claim struct {
 	Demand Demand
 	// IsJoining is true until the session requests a rendition. Demand is then that of the stream's highest one.
 	IsJoining bool
+	// ReclaimableRate is the part of Demand.ByteRate that the session gives up if arriving viewers need it. See IsReserveExceeded.
+	ReclaimableRate float64
 }
 
 // totals is the sum of the claims. watching includes the fixed demand.
@@ -53,6 +55,8 @@ func (t totals) isSurging() bool { return 10*t.joining.ByteRate > t.watching.Byt
 type reservations struct {
 	count                    atomic.Int64
 	joining, watching, fixed atomicDemand
+	// reclaimableUnits sums Claim.ReclaimableRate.
+	reclaimableUnits atomic.Int64
 }
 
 // replaceClaim removes previous and adds claim, either of which may be nil, and returns totals that include the change.
@@ -69,6 +73,9 @@ func (r *reservations) replaceClaim(previous, claim *Claim) totals {
 			watching.addDemand(changed.Demand, sign)
 		}
 		countChange += sign
+		if changed.ReclaimableRate > 0 {
+			r.reclaimableUnits.Add(sign * int64(changed.ReclaimableRate*unitsPerOne))
+		}
 	}
 	addClaim(previous, -1)
 	addClaim(claim, 1)

@@ -60,7 +60,7 @@ func (c *Controller) GetStatus() Status {
 		Utilization:         capacity.computeUtilization(demand),
 		DemandBitsPerSecond: int64(math.Round(8 * demand.ByteRate)),
 	}
-	status.BusyRange = max(status.JoinRoom-countRoom(meanDemand, priority{1, 1, busyShare, true}), 0)
+	status.BusyRange = max(status.JoinRoom-countRoom(meanDemand, priority{1, 1, busyShare, true, false}), 0)
 	if capacity.isLinkMeasured {
 		status.LinkBitsPerSecond = int64(8 * capacity.linkRate)
 	}

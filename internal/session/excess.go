@@ -28,7 +28,7 @@ func (s *Session) ReserveLowestRendition(now time.Time) bool {
 }
 
 func (s *Session) mustStepDown() bool {
-	return s.hasOnlyLowest || s.getAction() == admission.ActionStepDown
+	return s.hasOnlyLowest || s.getAction() == admission.ActionStepDown || s.mustReturnReserve()
 }
 
 func (s *Session) getAction() admission.Action { return admission.Action(s.action.Load()) }

@@ -50,5 +50,5 @@ func (s *Session) keepFixedRendition(media *Media) bool {
 // isAwaitingReload reports whether the session's next reload moves it or steps it down.
 func (s *Session) isAwaitingReload() bool {
 	action := s.getAction()
-	return action == admission.ActionMove || action == admission.ActionStepDown && !s.hasFixedRendition.Load()
+	return action == admission.ActionMove || (action == admission.ActionStepDown || s.mustReturnReserve()) && !s.hasFixedRendition.Load()
 }

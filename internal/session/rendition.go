@@ -24,6 +24,8 @@ type renditionState struct {
 	playedRendition string
 	// hasOnlyLowest is true from ReserveLowestRendition until the session requests that rendition.
 	hasOnlyLowest bool
+	// borrowedRate is what the session has added to its byte rate beyond the limit for switches, because it could play no lower variant.
+	borrowedRate float64
 }
 
 // classifyMedia returns media as this session uses it. An audio-only variant that is also in an audio group
@@ -73,9 +75,34 @@ func (s *Session) selectRendition(media *Media, now time.Time) bool {
 		}
 		s.claim = claim
 	case isOther || s.claim.IsJoining || math.Abs(change.ByteRate) > rateTolerance*previous.ByteRate || math.Abs(change.RequestRate) > rateTolerance*previous.RequestRate:
+		if isOther && s.reserved.IsVariant && (isLowest || change.ByteRate < 0) {
+			s.borrowedRate = max(s.borrowedRate+change.ByteRate, 0)
+		}
 		s.table.controller.UpdateClaim(s.claim, claim)
 		s.claim = claim
 	}
+	s.updateReclaimableRate(isLowest)
 	s.reserved, s.replacedAt, s.hasOnlyLowest = *media, time.Time{}, false
 	return true
+}
+
+// updateReclaimableRate offers borrowedRate to arriving viewers while the session could play a lower variant. It steps down only
+// once they need that, because a player avoids a variant that has failed, and may end if it is refused the other one.
+func (s *Session) updateReclaimableRate(isLowest bool) {
+	if s.borrowedRate > 0 && s.table.controller.HasRoomForSwitch(admission.Demand{}) {
+		s.borrowedRate = 0
+	}
+	claim := s.claim
+	if claim.ReclaimableRate = s.borrowedRate; isLowest {
+		claim.ReclaimableRate = 0
+	}
+	if claim != s.claim {
+		s.table.controller.UpdateClaim(s.claim, claim)
+		s.claim = claim
+	}
+}
+
+// mustReturnReserve reports whether arriving viewers have taken the session's Claim.ReclaimableRate.
+func (s *Session) mustReturnReserve() bool {
+	return s.isActive && s.claim.ReclaimableRate > 0 && s.table.controller.IsReserveExceeded()
 }

@@ -15,8 +15,12 @@ func simulateTwoJoins(clockOffset, joinInterval time.Duration) (rules Rules, isO
 	edges, origins, rules := []*Tracker{newTestTracker(), newTestTracker()}, []*SubjectTable{NewSubjectTable(), NewSubjectTable()}, Rules{}
 	tokens, joinTimes := []string{"older", "newer"}, []time.Time{startTime, startTime.Add(joinInterval)}
 	clockOffsets := []time.Duration{clockOffset, 0}
-	for second := range 10 {
+	origins[1].IsDeferring = true
+	for second := range 12 {
 		elapsed := time.Duration(second) * time.Second
+		for _, origin := range origins {
+			origin.Limits.Merge(rules) // The rules of the previous second have reached both origins.
+		}
 		for edgeIndex, edge := range edges {
 			issuedAt := joinTimes[edgeIndex].Add(clockOffsets[edgeIndex])
 			requestSegment(edge, Identity{tokens[edgeIndex], "final", "fan", issuedAt}, issuedAt.Add(elapsed))
@@ -47,8 +51,31 @@ func TestSessionLimitEndsTheOlderSessionDespiteAClockOffset(t *testing.T) {
 
 func TestSessionLimitEndsOneOfTwoSimultaneousSessionsDespiteAClockOffset(t *testing.T) {
 	testutil.Must(t, checkOlderSessionEnds(0, 10*time.Millisecond))
-	if rules, _ := simulateTwoJoins(2*time.Second, 10*time.Millisecond); len(rules) == 0 {
-		t.Fatal("expected at least 1 rule for 2 sessions under a limit of 1, got 0")
+	for _, clockOffset := range []time.Duration{-2 * time.Second, 200 * time.Millisecond, maxClockError, 2 * time.Second} {
+		for joinInterval := 10 * time.Millisecond; joinInterval < maxClockError; joinInterval += 30 * time.Millisecond {
+			if rules, _ := simulateTwoJoins(clockOffset, joinInterval); len(rules) != 1 {
+				t.Errorf("clockOffset %v, joinInterval %v: expected 1 rule, got %d", clockOffset, joinInterval, len(rules))
+			}
+		}
 	}
-	testutil.ExpectFailure(t, "N189", checkOlderSessionEnds(2*time.Second, 10*time.Millisecond))
+}
+
+func TestDeferringOriginAloneEndsASessionLater(t *testing.T) {
+	edge, ruleTimes := newTestTracker(), map[bool]time.Duration{}
+	origins := map[bool]*SubjectTable{false: NewSubjectTable(), true: NewSubjectTable()}
+	origins[true].IsDeferring = true
+	for elapsed := time.Duration(0); elapsed < 10*time.Second; elapsed += time.Second {
+		requestSegment(edge, Identity{"older", "final", "fan", startTime}, startTime.Add(elapsed))
+		requestSegment(edge, Identity{"newer", "final", "fan", startTime}, startTime.Add(elapsed))
+		edge.Tick(startTime.Add(elapsed))
+		for isDeferring, origin := range origins {
+			rules := origin.AddReports([]Report{edge.GetReport()}, func(string) int { return 1 }, startTime.Add(elapsed))
+			if origin.Limits.Merge(rules); len(rules) > 0 {
+				ruleTimes[isDeferring] = elapsed
+			}
+		}
+	}
+	if ruleTimes[false] == 0 || ruleTimes[true] != ruleTimes[false]+deferralDuration {
+		t.Errorf("expected the deferring origin's rule %v after the other's, got %v", deferralDuration, ruleTimes)
+	}
 }

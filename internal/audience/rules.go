@@ -70,6 +70,11 @@ func (s *RuleSet) Get(key uint64) Rule { return s.getShard(int(key % shardCount)
 
 func (s *RuleSet) endsSession(key, order uint64) bool { return order < s.Get(key).EndsBefore }
 
+// endsExcessSession applies the rules of a session limit. Origins are upgraded last, and those of earlier releases address a subject instead of a session.
+func (s *RuleSet) endsExcessSession(keys SessionKeys) bool {
+	return s.endsSession(keys.id, 0) || s.endsSession(keys.streamSubject, keys.getOrder())
+}
+
 // Merge adopts the rules whose versions are higher than the known ones. See trimShard for a full shard.
 func (s *RuleSet) Merge(rules Rules) {
 	s.mu.Lock()

@@ -86,7 +86,7 @@ func (r StreamReport) decodeSamples() iter.Seq[sessionSample] {
 		}
 		readDuration := func() time.Duration { return time.Duration(readValue()) * time.Millisecond }
 		for encoded := r.Samples; len(encoded) >= sampleSize; encoded = encoded[sampleSize:] {
-			keys := SessionKeys{streamSubject: binary.BigEndian.Uint64(encoded), id: binary.BigEndian.Uint64(encoded[8:])}
+			keys := SessionKeys{streamSubject: binary.BigEndian.Uint64(encoded), id: binary.BigEndian.Uint64(encoded[8:]), issuedAt: binary.BigEndian.Uint32(encoded[16:])}
 			sample := sessionSample{keys, readDuration(), readDuration(), readDuration(), float64(readValue()) / utilizationScale}
 			if !isComplete || !yield(sample) {
 				return

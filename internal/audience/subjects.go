@@ -19,6 +19,8 @@ const (
 	limitRetention = time.Hour
 	// maxClockError exceeds the difference between the errors of two counterClock estimates, which are their reports' path delays.
 	maxClockError = 400 * time.Millisecond
+	// deferralDuration exceeds the time by which a report may reach one origin after the other, and a rule's way back.
+	deferralDuration = 3 * time.Second
 	// clockDriftDivisor bounds the difference between the rates of two monotonic clocks, as a fraction of the time.
 	clockDriftDivisor = 1000
 
@@ -39,7 +41,7 @@ type counterClock struct {
 	createdAt, reportedAt time.Duration
 	// wallCreatedAt is createdAt as the node's Unix time, which is the same for both origins.
 	wallCreatedAt time.Duration
-	// limit is the stream's session limit since limitChangedAt.
+	// limit is the stream's session limit since limitChangedAt, which is 0 if this origin has known no other.
 	limit          int
 	limitChangedAt time.Duration
 }
@@ -47,6 +49,7 @@ type counterClock struct {
 // playingPeriod is a time in which one session has played on one node.
 type playingPeriod struct {
 	sessionID uint64
+	issuedAt  uint32
 	// start and end count from the createdAt of clock, and joinedAt from that of joinClock.
 	clock, joinClock     *counterClock
 	start, end, joinedAt time.Duration
@@ -69,6 +72,13 @@ func compareEnds(a, b playingPeriod) int { return cmp.Compare(a.getEnd(), b.getE
 
 // SubjectTable holds the recent sessions of each subject in the network. It is not safe for concurrent use.
 type SubjectTable struct {
+	// Origins may order two close joins differently. So that they do not end both sessions, a session that Limits has ended
+	// no longer counts, and every origin but one has IsDeferring, which delays its rules by deferralDuration.
+	Limits      *RuleSet
+	IsDeferring bool
+
+	// deferred holds the sessions whose rules are delayed, by ID.
+	deferred  map[uint64]deferral
 	startedAt time.Time
 	clocks    map[string]*counterClock
 	// A subject that is in neither generation has had no sample for sampleRetention.
@@ -77,9 +87,16 @@ type SubjectTable struct {
 	shared            map[uint64]SharedSubject
 }
 
+// deferral is a session of stream that has exceeded the limit of the subject with subjectKey, and is evaluated again at dueAt.
+type deferral struct {
+	subjectKey uint64
+	stream     string
+	dueAt      time.Time
+}
+
 // NewSubjectTable returns an empty table.
 func NewSubjectTable() *SubjectTable {
-	return &SubjectTable{clocks: map[string]*counterClock{}, shared: map[uint64]SharedSubject{}}
+	return &SubjectTable{Limits: &RuleSet{}, deferred: map[uint64]deferral{}, clocks: map[string]*counterClock{}, shared: map[uint64]SharedSubject{}}
 }
 
 // AddReports merges the reports' samples, and returns the rules that end each subject's oldest sessions
@@ -93,26 +110,36 @@ func (t *SubjectTable) AddReports(reports []Report, getLimit func(stream string)
 			return now.Sub(t.startedAt)-clock.reportedAt > sampleRetention
 		})
 	}
-	limits, names := map[uint64]int{}, map[uint64]string{}
+	streams, names := map[uint64]string{}, map[uint64]string{}
+	for _, deferred := range t.deferred {
+		if !now.Before(deferred.dueAt) && t.current[deferred.subjectKey] != nil {
+			streams[deferred.subjectKey] = deferred.stream
+		}
+	}
 	for _, report := range reports {
 		for stream, streamReport := range report.Streams {
 			maps.Copy(names, streamReport.Subjects)
-			limit := getLimit(stream)
-			clock := t.updateClock(streamReport, limit, now.Sub(t.startedAt))
+			clock := t.updateClock(streamReport, getLimit(stream), now.Sub(t.startedAt))
 			for sample := range streamReport.decodeSamples() {
 				if t.addSample(sample, clock) > 1 {
-					limits[sample.keys.streamSubject] = limit
+					streams[sample.keys.streamSubject] = stream
 				}
 			}
 		}
 	}
 	rules := Rules{}
-	for key, limit := range limits {
-		for _, sessionID := range t.evaluateSubject(key, names[key], limit) {
-			rules[sessionID] = Rule{Version: 1, EndsBefore: math.MaxUint64, ExpiresAt: now.Add(limitRetention).Unix()}
+	for key, stream := range streams {
+		for _, sessionID := range t.evaluateSubject(key, names[key], getLimit(stream)) {
+			if _, exists := t.deferred[sessionID]; t.IsDeferring && !exists {
+				t.deferred[sessionID] = deferral{key, stream, now.Add(deferralDuration)}
+			}
+			if !now.Before(t.deferred[sessionID].dueAt) {
+				rules[sessionID] = Rule{Version: 1, EndsBefore: math.MaxUint64, ExpiresAt: now.Add(limitRetention).Unix()}
+			}
 		}
 		addByteRateRules(rules, t.current[key], now)
 	}
+	maps.DeleteFunc(t.deferred, func(_ uint64, deferred deferral) bool { return !now.Before(deferred.dueAt) })
 	return rules
 }
 
@@ -123,7 +150,7 @@ func (t *SubjectTable) updateClock(report StreamReport, limit int, now time.Dura
 	if clock == nil {
 		clock = &counterClock{
 			createdAt: createdAt, reportedAt: now, wallCreatedAt: time.Duration(report.CounterCreatedAtMilliseconds) * time.Millisecond,
-			limit: limit, limitChangedAt: math.MinInt64,
+			limit: limit,
 		}
 		t.clocks[report.CounterID] = clock
 	}
@@ -145,7 +172,7 @@ func (t *SubjectTable) addSample(sample sessionSample, clock *counterClock) int 
 		delete(t.previous, key)
 	}
 	added := playingPeriod{
-		sessionID: sample.keys.id, clock: clock, start: sample.start, end: sample.end,
+		sessionID: sample.keys.id, issuedAt: sample.keys.issuedAt, clock: clock, start: sample.start, end: sample.end,
 		joinClock: clock, joinedAt: sample.start - sample.ageAtStart, utilization: sample.utilization,
 	}
 	periods = slices.DeleteFunc(periods, func(known playingPeriod) bool {
@@ -181,9 +208,21 @@ func (t *SubjectTable) evaluateSubject(key uint64, name string, limit int) (exce
 	t.current[key] = slices.DeleteFunc(t.current[key], func(period playingPeriod) bool { return newest.getEnd()-period.getEnd() > sampleRetention })
 	// An earlier limit has judged the periods that ended before the present one.
 	periods := slices.DeleteFunc(mergePeriods(t.current[key]), func(period playingPeriod) bool { return period.getEnd() < period.clock.limitChangedAt })
+	if _, peakCount := findExcessSessions(periods, 0); peakCount >= minSharedSessionCount {
+		t.shared[key] = SharedSubject{cmp.Or(name, t.shared[key].Subject), formatID(newest.sessionID), peakCount}
+	} else {
+		delete(t.shared, key)
+	}
+	excessIDs, _ = findExcessSessions(slices.DeleteFunc(periods, func(period playingPeriod) bool {
+		return t.Limits.endsExcessSession(SessionKeys{id: period.sessionID, streamSubject: key, issuedAt: period.issuedAt})
+	}), limit)
+	return excessIDs
+}
+
+// findExcessSessions returns the IDs of the sessions that have exceeded limit, and the most that were concurrent. periods is sorted by start.
+func findExcessSessions(periods []playingPeriod, limit int) (excessIDs []uint64, peakCount int) {
 	// concurrent holds the sessions that still played minOverlap after the start of the last period, in the order of their joins.
 	var concurrent []playingPeriod
-	peakCount := 0
 	for _, started := range periods {
 		index, _ := slices.BinarySearchFunc(concurrent, started, compareJoins)
 		concurrent = slices.DeleteFunc(slices.Insert(concurrent, index, started), func(period playingPeriod) bool {
@@ -194,12 +233,7 @@ func (t *SubjectTable) evaluateSubject(key uint64, name string, limit int) (exce
 			excessIDs = append(excessIDs, slices.MinFunc([]playingPeriod{started, concurrent[len(concurrent)-limit-1]}, compareJoins).sessionID)
 		}
 	}
-	if peakCount >= minSharedSessionCount {
-		t.shared[key] = SharedSubject{cmp.Or(name, t.shared[key].Subject), formatID(newest.sessionID), peakCount}
-	} else {
-		delete(t.shared, key)
-	}
-	return excessIDs
+	return excessIDs, peakCount
 }
 
 // ListShared returns the shared subjects with the most sessions.

@@ -127,8 +127,7 @@ func (t *Tracker) FindEndReason(keys SessionKeys) EndReason {
 	switch {
 	case t.Revocations.endsSession(keys.subject, keys.getOrder()):
 		return EndRevoked
-	// Origins are upgraded last, and those of earlier releases address a subject instead of a session.
-	case t.Limits.endsSession(keys.id, 0), t.Limits.endsSession(keys.streamSubject, keys.getOrder()):
+	case t.Limits.endsExcessSession(keys):
 		return EndSessionLimit
 	}
 	return ""

@@ -13,6 +13,7 @@ import (
 	"github.com/segrelay/segrelay/internal/audience"
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/credentials"
+	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/replication/protocol"
 )
 
@@ -47,6 +48,7 @@ type audienceCounter struct {
 
 func (n *Node) startAudienceCounter() *audienceCounter {
 	c := &audienceCounter{node: n, figures: audience.Figures{}, subjects: audience.NewSubjectTable(), reportedAt: map[string]time.Time{}}
+	c.subjects.Limits = &n.audience.Limits
 	c.loadFigures()
 	c.addReports()
 	n.peers.Handle("GET "+audience.FiguresPath, []credentials.Role{credentials.RoleOperator, credentials.RoleOrigin}, func(writer http.ResponseWriter, request *http.Request) {
@@ -107,7 +109,8 @@ func (c *audienceCounter) addReports() {
 		}
 	}
 	decodeReports(0, c.node.peers.ListFinalAudiences()...)
-	for _, summary := range c.node.peers.GetSummaries(true) {
+	summaries := c.node.peers.GetSummaries(true)
+	for _, summary := range summaries {
 		if !summary.ReportedAt.Equal(c.reportedAt[summary.Name]) {
 			c.reportedAt[summary.Name] = summary.ReportedAt
 			decodeReports(summary.Age, summary.FinalAudiences...)
@@ -117,8 +120,18 @@ func (c *audienceCounter) addReports() {
 	if c.figures.AddReports(reports, time.Now()) {
 		c.hasChanged.Store(true)
 	}
+	c.subjects.IsDeferring = c.shouldDefer(summaries)
 	c.node.audience.Limits.Merge(c.subjects.AddReports(reports, c.getSessionLimit, time.Now()))
 	c.shared.Store(new(c.subjects.ListShared()))
+}
+
+// shouldDefer returns audience.SubjectTable.IsDeferring. The first origin by name decides, unless another one runs
+// a release that cannot defer, whose summary lacks StartedAt.
+func (c *audienceCounter) shouldDefer(summaries []peer.Summary) bool {
+	return slices.ContainsFunc(c.node.cluster.Load().ListEnabledNodes(config.TierOrigin), func(origin config.Node) bool {
+		return origin.Name < c.node.self.Name ||
+			slices.ContainsFunc(summaries, func(summary peer.Summary) bool { return summary.Name == origin.Name && summary.StartedAt.IsZero() })
+	})
 }
 
 func (c *audienceCounter) getSessionLimit(stream string) int {

@@ -8,10 +8,14 @@ When the larger one was killed, 9 watching viewers got 503, and there were 290 s
 **Fix.** An edge admits at most 1.25 times as many viewers as fit in the reserves that the others report. In two further runs the edges held 26 and 19 viewers, and 21 and 15, and nobody was refused or stalled.
 Two equal edges held 89 viewers, against 92 before.
 
-**Cost.** A large edge beside a small one uses little of its capacity. The limit counts viewers, and a nearly idle edge underestimates its CPU. Beside an equal edge with 12 viewers, the reported room
-corresponds to about 30% of an edge's capacity instead of 45%. Joins from `/join` fill the other edge and correct that. A configured limit on any edge turns the rule off.
+The first version read those reserves from the load reports. It did not apply if another zone had several edges, or if only some edges had a limit, and it caused [N188](n188-reserve-counted-in-other-viewers.md).
+Each edge now reports its reserve to all others. An edge without a limit, beside another zone of two edges with `max_viewers: 10`, then admitted 25 of 100 viewers, and none was refused when it was killed.
+Before, it admitted all 100, and 60 of them lost the stream.
 
-**Open.** The rule does not apply if another zone has several edges, because its summary does not tell whether each has measured itself. Nor does it if only some edges have a limit.
-An edge with under ten viewers has measured nothing, so no rule can know its size.
+**Cost.** A large edge beside a small one uses little of its capacity, also if the small one only has a low limit. A nearly idle edge underestimates its CPU. Beside an equal edge with 12 viewers, the reported room
+corresponded to about 30% of an edge's capacity instead of 45%. Joins from `/join` fill the other edge and correct that. Limits of one kind on all edges turn the rule off.
 
-**Tests.** `TestLargeEdgeAdmitsOnlyWhatTheOthersCanTakeOver` in `internal/routing`. `TestLargeEdgeAdmitsOnlyWhatAnotherZoneCanTakeOver` shows the open part.
+**Open.** An edge without a limit and with under ten viewers has measured nothing, so no rule can know its size. Assuming that it is small would keep an edge beside an idle standby empty for good.
+Clusters of over 64 edges do not report their reserves, which cover an edge of 18 times the others' size.
+
+**Tests.** `TestLargeEdgeAdmitsOnlyWhatTheOthersCanTakeOver` and `TestLargeEdgeAdmitsOnlyWhatAnotherZoneCanTakeOver` in `internal/routing`. `TestLargeEdgeAdmitsOnlyWhatAnIdleEdgeCanTakeOver` shows the open part.

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/segrelay/segrelay/internal/admission"
+	"github.com/segrelay/segrelay/internal/routing"
 )
 
 // statusPeriod is the interval that Status's egress rate and delay describe.
@@ -110,5 +111,6 @@ func (h *Handler) GetStatus(now time.Time) Status {
 	status := h.metrics.previousPeriod
 	h.metrics.mu.Unlock()
 	status.Status, status.JoinsRefused = h.controller.GetStatus(), h.metrics.refusedJoinCount.Load()
+	status.Headroom = h.router.LimitJoinRoom(routing.Load{Viewers: status.Viewers, JoinRoom: status.Headroom})
 	return status
 }

@@ -97,7 +97,9 @@ func (n *Node) buildReport() *status.Report {
 		report.StreamViewers[stream] = counted.ViewersByRendition
 	}
 	if n.self.Tier == config.TierEdge && viewers.Headroom < admission.MaxHeadroom {
-		report.Headroom, report.SessionRoom = &viewers.Headroom, &viewers.SessionRoom
+		if report.Headroom = &viewers.Headroom; viewers.JoinRoom < admission.MaxHeadroom { // Otherwise only the other edges' reserves limit it.
+			report.SessionRoom = &viewers.SessionRoom
+		}
 	}
 	if n.upstream == nil {
 		report.Ingest, report.SharedSubjects = n.monitor.sampleIngest(time.Now()), *n.audienceCounter.shared.Load()

@@ -34,7 +34,7 @@ type Report struct {
 	// Headroom is the number of further joins that an edge expects to admit. It is nil on other
 	// tiers, and on an edge that has no configured limit and too little load to measure one.
 	Headroom *int `json:"headroom,omitempty"`
-	// SessionRoom is the number of further viewers from other edges that fit, the reserve included. It is nil if Headroom is.
+	// SessionRoom is the number of further viewers from other edges that fit, the reserve included. It is nil if the edge knows of no limit of its own.
 	SessionRoom *int `json:"session_room,omitempty"`
 	// RefusesJoins is true if the node refused a join recently.
 	RefusesJoins bool `json:"refuses_joins,omitempty"`

@@ -60,9 +60,11 @@ func (h *Handler) canMoveSession(t *target, now time.Time) bool {
 // stays. The segments move with the playlist. They are never redirected: this node has listed them.
 func (h *Handler) redirectSession(request *transport.Request, t *target, now time.Time) (transport.Result, bool) {
 	settings, claims := h.settings.Load(), readClaims(t.token)
+	isIsolated := h.options.Source.StreamState(t.stream) == cache.StateIsolated
 	// The reports have no state for each stream, so another edge may have forwarded the session although this one cannot serve it.
-	isMisdirected := strings.Contains(request.Query, viaParameter) && h.options.Source.StreamState(t.stream) == cache.StateIsolated && h.findUnhealthyReason() == 0
-	mustMove := h.isDraining.Load() || h.isLaggingFor(t) || isMisdirected || t.session.ShouldMove() && t.session.IsJoining()
+	isMisdirected := strings.Contains(request.Query, viaParameter) && isIsolated && h.findUnhealthyReason() == 0
+	wouldEndAt503 := isIsolated && isSingleVariantPlayer(identifyRecipient(request))
+	mustMove := h.isDraining.Load() || h.isLaggingFor(t) || isMisdirected || wouldEndAt503 || t.session.ShouldMove() && t.session.IsJoining()
 	isExcess := !mustMove && (t.session.ShouldMove() || h.IsLate() && h.lacksSeveralSegments(request, t)) && t.session.IsActive()
 	// A player without a backup would depend on two edges after a return, so it stays.
 	isDisplaced := claims.zone != h.router.GetSelf().ZoneID || strings.Contains(request.Query, viaParameter)

@@ -167,6 +167,20 @@ func TestDocumentedHAProxyWaitsForAReloadOfALongSegment(t *testing.T) {
 	}
 }
 
+func TestDocumentedHAProxyRepeatsASessionsRequestAfterA503(t *testing.T) {
+	testutil.RunInParallel(t)
+	var isRefusing atomic.Bool
+	address := startDocumentedHAProxy(t, httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.HasPrefix(request.URL.Path, "/live/") && isRefusing.Swap(false) {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+	})))
+	for _, query := range []string{"", "?_HLS_msn=1"} {
+		isRefusing.Store(true)
+		requireStatus(t, http.StatusOK, "http://"+address+"/live/final/s/token/720p/index.m3u8"+query, "")
+	}
+}
+
 func TestVerifyingCacheServesOnlyItsOpenStreamsWithoutAJWT(t *testing.T) {
 	testutil.RunInParallel(t)
 	address := reserveAddress(t)

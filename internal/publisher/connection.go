@@ -66,6 +66,7 @@ func (c *connection) receive(readFrames func(packager.Sink) error) (err error) {
 	hasEnded := false
 	defer owner.update(func(now time.Time) {
 		c.publisher.problems.setTrackProblems(c, nil)
+		c.publisher.problems.setOutdatedPartDuration(c, false)
 		if err = cmp.Or(err, c.source.Close(hasEnded, now)); c.endPresence != nil {
 			owner.presenceEnds = append(owner.presenceEnds, c.endPresence)
 		}
@@ -124,6 +125,7 @@ func (c *connection) updateTrackProblems(now time.Time) {
 	if now.Sub(c.problemsUpdatedAt) >= problemUpdateInterval {
 		c.problemsUpdatedAt = now
 		c.publisher.problems.setTrackProblems(c, c.source.ListTrackProblems(now))
+		c.publisher.problems.setOutdatedPartDuration(c, c.source.HasOutdatedPartDuration())
 	}
 }
 

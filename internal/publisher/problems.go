@@ -84,6 +84,8 @@ type problemLog struct {
 	reloadError string
 	// trackProblems holds the standing problems of each open connection that has any.
 	trackProblems map[*connection][]string
+	// outdatedConnections holds the open connections to which a reloaded part_duration does not apply.
+	outdatedConnections map[*connection]bool
 	// renditionsWithoutMap is protocol.Report.RenditionsWithoutMap. Its slices are never modified.
 	renditionsWithoutMap map[string][]string
 }
@@ -96,7 +98,10 @@ type problemHistory struct {
 }
 
 func newProblemLog(logger *slog.Logger) *problemLog {
-	return &problemLog{logger: logger, byReason: map[reason]*problemHistory{}, trackProblems: map[*connection][]string{}, renditionsWithoutMap: map[string][]string{}}
+	return &problemLog{
+		logger: logger, byReason: map[reason]*problemHistory{},
+		trackProblems: map[*connection][]string{}, outdatedConnections: map[*connection]bool{}, renditionsWithoutMap: map[string][]string{},
+	}
 }
 
 func (l *problemLog) redactText(text string) string {
@@ -158,6 +163,26 @@ func (l *problemLog) setTrackProblems(owner *connection, messages []string) {
 	if l.trackProblems[owner] = messages; len(messages) == 0 {
 		delete(l.trackProblems, owner)
 	}
+}
+
+func (l *problemLog) setOutdatedPartDuration(owner *connection, isOutdated bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.outdatedConnections[owner] = true; !isOutdated {
+		delete(l.outdatedConnections, owner)
+	}
+}
+
+// listRestartKeys returns the reloaded keys that connected encoders keep from applying.
+func (l *problemLog) listRestartKeys() (keys []string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for owner := range l.outdatedConnections {
+		keys = append(keys, "part_duration of stream "+owner.streamName)
+	}
+	slices.Sort(keys)
+	keys = slices.Compact(keys)
+	return keys[:min(len(keys), maxTrackProblemCount)]
 }
 
 // setRenditionsWithoutMap replaces those of a stream in the report.

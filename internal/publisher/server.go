@@ -165,6 +165,7 @@ func (s *Server) openPublisher(options Options, cluster *config.Cluster) (err er
 	buildReport := func() protocol.Report {
 		report := problems.buildReport()
 		report.PublisherSettings = s.describeSettings()
+		report.RestartKeys = append(report.RestartKeys, problems.listRestartKeys()...)
 		return report
 	}
 	s.origins, err = spool.Open(spool.Options{

@@ -111,7 +111,7 @@ func (a *Adapter) switchLadder(now time.Time) {
 		if current := owner.getHistory(); selected.hasLostMedia && current != nil && selected.uploaded.lists(owner.path) && !a.isSilent(owner, now) {
 			if started == nil {
 				a.startRun(current, false)
-				started, current.run.startedAt = current.run, now
+				started, current.run.startedAt, current.run.arrivedAt = current.run, now, now
 				current.process.dateRun(started)
 			}
 			current.run, current.anchor, current.hasChangedRun = started, nil, current.floor > 0

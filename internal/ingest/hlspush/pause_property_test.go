@@ -26,6 +26,8 @@ type pausedOverlap struct {
 	// bodyDelay is the time from a playlist to its segment, and maxJitter bounds a random delay of each upload.
 	bodyDelay, maxJitter time.Duration
 	hasDates             bool
+	// sectionDelay is the time from an encoder's start to its initialization section, or zero for 0.4 s.
+	sectionDelay time.Duration
 	// hasParts lists each segment as two parts, of which the second is "+" and the encoder's label.
 	hasParts bool
 }
@@ -67,7 +69,7 @@ func runPausedOverlap(t *testing.T, settings pausedOverlap, random *rand.Rand) *
 		if e.header = "#EXT-X-MAP:URI=\"init.mp4\"\n"; settings.hasDates {
 			e.startTime = startedAt.Add(start)
 		}
-		addUpload(start+400*time.Millisecond, "init.mp4", e.label+"init")
+		addUpload(start+cmp.Or(settings.sectionDelay, 400*time.Millisecond), "init.mp4", e.label+"init")
 		addUpload(start+1020*time.Millisecond, "master.m3u8", e.formatMultivariant())
 		stepCount := 1
 		if e.tags = map[int]string{}; settings.hasParts {
@@ -186,6 +188,25 @@ func TestRestartedEncoderIsNotTakenForItsPredecessor(t *testing.T) {
 			for _, name := range []string{"a", "b"} {
 				if actual, expected := strings.NewReplacer("+x", "", "+y", "").Replace(f.describe(name)), strings.ReplaceAll(firstBodies+" | "+secondBodies, "%", name); actual != expected {
 					t.Errorf("expected %s, got %s", expected, actual)
+				}
+			}
+		})
+	}
+}
+
+func TestSecondEncoderThatUploadsAtTheSameTimesCostsTheFirstNoSegment(t *testing.T) {
+	for seed := range uint64(pauseSeedCount) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 4))
+			f := runPausedOverlap(t, pausedOverlap{
+				secondStart: time.Duration(3+random.IntN(3))*time.Second + time.Duration(random.IntN(5)-2)*time.Millisecond, stop: 10 * time.Second,
+				sectionDelay: time.Second - 8*time.Millisecond, bodyDelay: -4 * time.Millisecond, maxJitter: 4 * time.Millisecond, hasDates: random.IntN(2) == 0,
+			}, random)
+			for _, name := range []string{"a", "b"} {
+				own := slices.DeleteFunc(strings.Fields(f.describe(name)), func(word string) bool { return word[0] != 'x' })
+				if expected := strings.ReplaceAll(formatBodies("x", 0, 10), "%", name); strings.Join(own, " ") != expected {
+					t.Errorf("expected %s, got %s", expected, own)
 				}
 			}
 		})

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 func TestLongSubtitlesDoNotDelayARestartWithOtherNames(t *testing.T) {
@@ -90,4 +92,41 @@ func TestSectionSurvivesARestartBeforeTheFirstSegment(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestVariantThatARestartAddsJoinsTheNewRun(t *testing.T) {
+	for _, pause := range []time.Duration{0, time.Second} {
+		f := newFixture(t)
+		f.startEncoder("x", 0, "b").run(6)
+		f.advance(pause)
+		second := f.startEncoder("y", 0, "a", "b")
+		f.put("master.m3u8", second.formatMultivariant())
+		f.advance(time.Second)
+		for number := range 5 {
+			second.putBoth("a", number)
+			f.advance(400 * time.Millisecond)
+			second.putBoth("b", number)
+			f.advance(600 * time.Millisecond)
+		}
+		f.expect(formatBodies("x", 0, 6)+" | "+formatBodies("y", 0, 5), "b")
+		if added, kept := f.findPublished("a", "ya0"), f.findPublished("b", "yb0"); added.MSN != kept.MSN || strings.Contains(f.describe("a"), "gap") {
+			t.Errorf("pause=%s: expected MSN %d and no gap, got MSN %d and %s", pause, kept.MSN, added.MSN, f.describe("a"))
+		}
+	}
+}
+
+func TestOperatorsEndAppliesToAnEncoderThatHasNotListedASegment(t *testing.T) {
+	f := newFixture(t)
+	f.startEncoder("x", 0, "a").run(5)
+	second := f.startEncoder("y", 0, "a")
+	f.advance(500 * time.Millisecond)
+	f.timeline.RequestEnd(f.now)
+	f.advance(500 * time.Millisecond)
+	second.putRound()
+	second.run(3)
+	var violation error
+	if actual := f.describe("a"); !strings.HasSuffix(actual, "xa4 end") {
+		violation = fmt.Errorf("an encoder that started before the end has resumed the stream: %s", actual)
+	}
+	testutil.ExpectFailure(t, "N234", violation)
 }

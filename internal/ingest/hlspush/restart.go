@@ -123,7 +123,8 @@ func (c comparison) isRestart() bool {
 	case c.hasConflictingBody, c.hasLaterRunBody && !c.advances:
 		return true
 	case c.hasChangedBody:
-		return c.regresses || c.followsRestart || c.reuploadCount == c.matchCount
+		// A second encoder's first bodies have the names of the oldest entries of a playlist that goes on.
+		return c.regresses || c.followsRestart && (!c.advances || 2*c.reuploadCount > c.matchCount) || c.reuploadCount == c.matchCount
 	case c.regresses && c.followsRestart:
 		return c.reuploadCount > 0 || c.hasNewBody
 	case c.regresses && (!c.hasShrunk || c.lacksReupload):

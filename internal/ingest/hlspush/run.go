@@ -16,6 +16,8 @@ const discoveryDelay = 500 * time.Millisecond
 type run struct {
 	output    *sequencer.Run
 	startedAt time.Time
+	// arrivedAt is startedAt without the time that its first listing waited in the listen backlog.
+	arrivedAt time.Time
 	hasMedia  bool
 	// restartedAt is the estimated start of an encoder process that replaced another, or zero.
 	restartedAt time.Time
@@ -36,7 +38,9 @@ type run struct {
 }
 
 // hasJoinedLate reports whether h began well after its run, so that it may be the first sign of the next one.
-func (h *history) hasJoinedLate() bool { return h.startedAt.Sub(h.run.startedAt) > settleDelay }
+func (h *history) hasJoinedLate() bool {
+	return h.startedAt.Sub(h.run.startedAt) > settleDelay || h.firstListing.getArrivalTime().Sub(h.run.arrivedAt) > settleDelay && h.listsRunStart()
+}
 
 // assignRun gives started, a history of owner, its run, unless it has one.
 func (a *Adapter) assignRun(owner *source, started *history) {
@@ -63,10 +67,10 @@ func (a *Adapter) assignRun(owner *source, started *history) {
 // startRun starts a run with first, and with the histories that began at about the same time or after the previous run's last listing.
 func (a *Adapter) startRun(first *history, isResumed bool) {
 	cutoff := first.startedAt
-	if stoppedAt := a.findRunListingTime(); !stoppedAt.IsZero() && stoppedAt.Before(cutoff) && first.restart == nil {
+	if stoppedAt := a.findRunListingTime(); !stoppedAt.IsZero() && stoppedAt.Before(cutoff) {
 		cutoff = stoppedAt
 	}
-	first.run = &run{output: a.output.StartRun(isResumed, first.startedAt), startedAt: first.startedAt}
+	first.run = &run{output: a.output.StartRun(isResumed, first.startedAt), startedAt: first.startedAt, arrivedAt: first.firstListing.getArrivalTime()}
 	if a.newestRun != nil {
 		a.newestRun.successor = first.run
 	}
@@ -80,10 +84,14 @@ func (a *Adapter) startRun(first *history, isResumed bool) {
 	}
 }
 
-// findRunListingTime returns when a source that has supplied the newest run last listed a segment, or the zero time.
+// findRunListingTime returns when the last listing with a new segment arrived for a source that has supplied the newest run, or the zero time.
 func (a *Adapter) findRunListingTime() (listedAt time.Time) {
-	for _, owner := range a.listAnchoredSources(a.newestRun) {
-		listedAt = getLaterTime(listedAt, owner.getHistory().getLastEntry().listedAt)
+	for _, owner := range a.sources {
+		for _, listed := range slices.Concat(owner.superseded, owner.histories) {
+			if listed.run == a.newestRun && listed.anchor != nil {
+				listedAt = getLaterTime(listedAt, listed.process.clock.arrivedAt)
+			}
+		}
 	}
 	return listedAt
 }
@@ -96,7 +104,7 @@ func (a *Adapter) identifyHistory(owner *source, current *history, now time.Time
 	}))
 	awaitsMultivariant := !a.uploaded.lists(owner.path) && a.adopted == nil && now.Sub(a.firstListedAt) < discoveryDelay
 	awaitsBacklog := a.IsReadingBacklog(now) // A takeover must see all of it to find where to continue.
-	if (awaitsRestart || awaitsMultivariant || awaitsBacklog) && !a.isDraining && !current.isFull() {
+	if (awaitsRestart || awaitsMultivariant || awaitsBacklog || a.awaitsEarlierBacklog(current, now)) && !a.isDraining && !current.isFull() {
 		return false
 	}
 	if a.assignNames(now); a.names[owner.path] == "" {
@@ -111,7 +119,7 @@ func (a *Adapter) identifyHistory(owner *source, current *history, now time.Time
 		return true
 	}
 	hasStopped := a.hasRunStopped(owner, now)
-	if listedAt := a.findRunListingTime(); !hasStopped && a.mayFollowRun(current, listedAt) {
+	if listedAt := a.findRunListingTime(); !hasStopped && current.mayFollowRun(listedAt) {
 		// Only the next segment of the run shows that current is an added rendition.
 		if hasStopped = now.Sub(listedAt) >= a.findListingTimeout(slices.Collect(maps.Keys(a.sources)), listedAt); !hasStopped && !a.isDraining && !current.isFull() {
 			return false
@@ -123,10 +131,17 @@ func (a *Adapter) identifyHistory(owner *source, current *history, now time.Time
 	return true
 }
 
-// mayFollowRun reports whether the process of current, which no multivariant playlist describes, may have started after
-// listedAt, the last listing of the newest run.
-func (a *Adapter) mayFollowRun(current *history, listedAt time.Time) bool {
-	return a.uploaded == nil && a.adopted == nil && !listedAt.IsZero() && current.startedAt.Sub(listedAt) > current.entries[0].duration*3/4
+// awaitsEarlierBacklog reports whether current began late in a backlog, of which another source has yet to append older segments.
+func (a *Adapter) awaitsEarlierBacklog(current *history, now time.Time) bool {
+	first := current.firstListing
+	return first.readDelay > 0 && current.hasJoinedLate() && now.Sub(a.dequeuedAt) < a.getOverlapTimeout() && slices.ContainsFunc(a.listSources(), func(other *source) bool {
+		return other.hasReady() && first.getArrivalTime().Sub(other.getHistory().process.clock.arrivedAt) > settleDelay
+	})
+}
+
+// mayFollowRun reports whether the process of h may have started after listedAt, the last listing of the newest run.
+func (h *history) mayFollowRun(listedAt time.Time) bool {
+	return !listedAt.IsZero() && h.firstListing.getArrivalTime().Sub(listedAt) > h.entries[0].duration*3/4
 }
 
 // defersRestart reports whether s has a listing from about listedAt that only comparison.mayBeOvertaken keeps from starting a run.

@@ -63,9 +63,12 @@ type zoneEntry struct {
 // each other's messages in any order, and the higher version wins. An entry that gets no update stays, so routing
 // continues while the tiers above are down. A Table is safe for concurrent use. Call SetNetwork first.
 type Table struct {
-	mu      sync.Mutex
-	network *Network
-	zones   []zoneEntry // in the order of network.zones
+	mu sync.Mutex
+	// listed is the argument of SetNetwork. network differs from it only after applyReportedZones.
+	listed, network *Network
+	// hasChildren is true once a child has reported.
+	hasChildren bool
+	zones       []zoneEntry // in the order of network.zones
 	// The node has run without a pause from resumedAt until checkedAt, the last call of ExpireSilentEdges.
 	resumedAt, checkedAt time.Time
 	// digestAt is the time of the last MergeDigest.
@@ -81,6 +84,13 @@ type Table struct {
 func (t *Table) SetNetwork(network *Network) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.listed = network
+	t.replaceNetwork(network)
+	t.applyReportedZones()
+}
+
+// replaceNetwork keeps the entries of the edges and zones that remain. The caller holds t.mu.
+func (t *Table) replaceNetwork(network *Network) {
 	previous, previousZones := t.network, t.zones
 	t.network, t.zones, t.urlIndex = network, make([]zoneEntry, len(network.zones)), nil
 	for zoneIndex, entry := range previousZones {
@@ -145,6 +155,9 @@ func (t *Table) mergeRecords(message []byte, isFromChild bool, now time.Time) (h
 	defer t.mu.Unlock()
 	if !isFromChild {
 		t.digestAt = now
+	} else if !t.hasChildren {
+		t.hasChildren = true
+		t.applyReportedZones()
 	}
 	var digestZone *zone
 	for ; len(message) >= recordSize; message = message[recordSize:] {

@@ -17,17 +17,17 @@ import (
 
 const (
 	// A urlRecord on the wire is the edge's ID (4 bytes), the version (8), the zone (2), the URL's length (2),
-	// the three resources of the reserve (float32) and the URL.
-	urlRecordHeaderSize = 28
+	// the three resources of the reserve (float32), the length of the zone's name (2), the URL and that name.
+	urlRecordHeaderSize = 30
 	// maxUnlistedCount bounds the records of edges that the cluster file lacks. The newest are kept.
 	maxUnlistedCount = 1024
 )
 
 // urlRecord is an edge's report of its URL and its reserve. The higher version wins.
 type urlRecord struct {
-	version uint64
-	zone    ZoneID
-	url     string
+	version       uint64
+	zone          ZoneID
+	url, zoneName string
 	// reserve is zero unless the edge reports it.
 	reserve admission.Resources
 }
@@ -38,7 +38,7 @@ func (r urlRecord) appendTo(message []byte, id EdgeID) []byte {
 	for _, amount := range []float64{r.reserve.ViewerCount, r.reserve.ByteRate, r.reserve.WorkRate} {
 		message = binary.BigEndian.AppendUint32(message, math.Float32bits(float32(amount)))
 	}
-	return append(message, r.url...)
+	return append(append(binary.BigEndian.AppendUint16(message, uint16(len(r.zoneName))), r.url...), r.zoneName...)
 }
 
 // urlIndex is derived from a Table's urlRecords and its Network. It is immutable.
@@ -95,7 +95,7 @@ func (t *Table) setURLRecord(id EdgeID, record urlRecord) {
 // setOwnURL supersedes any record of self that has another URL, whatever the clock of its author. The caller holds t.mu.
 func (t *Table) setOwnURL(self *Edge, now time.Time) {
 	if stored := t.urlRecords[self.ID]; stored.url != self.URL || stored.zone != self.ZoneID {
-		t.setURLRecord(self.ID, urlRecord{max(uint64(now.UnixMilli()), stored.version+1), self.ZoneID, self.URL, stored.reserve})
+		t.setURLRecord(self.ID, urlRecord{max(uint64(now.UnixMilli()), stored.version+1), self.ZoneID, self.URL, self.Zone, stored.reserve})
 	}
 }
 
@@ -135,19 +135,48 @@ func (t *Table) MergeURLs(message []byte) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for len(message) >= urlRecordHeaderSize {
-		size := urlRecordHeaderSize + int(binary.BigEndian.Uint16(message[14:]))
+		urlEnd := urlRecordHeaderSize + int(binary.BigEndian.Uint16(message[14:]))
+		size := urlEnd + int(binary.BigEndian.Uint16(message[28:]))
 		if size > len(message) {
-			return
+			break
 		}
 		readAmount := func(offset int) float64 {
 			return float64(math.Float32frombits(binary.BigEndian.Uint32(message[offset:])))
 		}
 		record := urlRecord{
-			version: binary.BigEndian.Uint64(message[4:]), zone: ZoneID(binary.BigEndian.Uint16(message[12:])), url: string(message[urlRecordHeaderSize:size]),
+			version: binary.BigEndian.Uint64(message[4:]), zone: ZoneID(binary.BigEndian.Uint16(message[12:])),
+			url: string(message[urlRecordHeaderSize:urlEnd]), zoneName: string(message[urlEnd:size]),
 			reserve: admission.Resources{ViewerCount: readAmount(16), ByteRate: readAmount(20), WorkRate: readAmount(24)},
 		}
 		t.setURLRecord(EdgeID(binary.BigEndian.Uint32(message)), record)
 		message = message[size:]
+	}
+	if t.urlIndex == nil {
+		t.applyReportedZones()
+	}
+}
+
+// applyReportedZones makes a parent summarize each edge in the zone that it reports, so that edges with one cluster file
+// see each other whichever file the upper tiers have. The caller holds t.mu.
+func (t *Table) applyReportedZones() {
+	findZone := func(edge *Edge) string {
+		if record, exists := t.urlRecords[edge.ID]; exists {
+			return record.zoneName
+		}
+		return edge.Zone
+	}
+	hasChanged := false
+	for id, edge := range t.listed.edgesByID {
+		hasChanged = hasChanged || t.hasChildren && findZone(edge) != t.network.edgesByID[id].Zone
+	}
+	if hasChanged {
+		var edges []Edge
+		for _, edge := range t.listed.edgesByID {
+			moved := *edge
+			moved.Zone = findZone(edge)
+			edges = append(edges, moved)
+		}
+		t.replaceNetwork(NewNetwork(edges))
 	}
 }
 

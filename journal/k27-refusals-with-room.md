@@ -12,4 +12,17 @@
 **No fix is possible for the surges.** Until viewers have loaded it, a narrow path gives the edge the same measurements as a wide one. Whatever admits the whole surge on the wide path therefore stalls viewers on the narrow one,
 and a stall ranks above a refusal. A longer wait would exceed the players' timeouts, and a configured limit removes the refusals.
 
-The last 0.1% of a network would need more redirects than some clients follow, or held slots, which [were removed](routing-by-zone.md). No further attempt was made.
+The requirements allow it: an edge that cannot tell whether it has room may refuse a join with `Retry-After`, if it admits those who retry. `TestProxyWithRoomAdmitsEveryViewerWhoRetries` checks that.
+One cause of such refusals was no lack of evidence but [a wrong measurement](n198-wait-timed-as-download.md), and is fixed.
+
+**Attempts for the last 0.1%.** Each ran in the simulation with three seeds, and neither was kept.
+
+| Attempt | Refused of 57,200 | Slowest join |
+|---|---|---|
+| None | 12, 5 and 3 | 2.3 s |
+| A random wait of up to 2.5 s before the last redirect | 3, 5 and 3 | 4.1 s, above the 3 s in which an edge answers |
+| A fifth redirect | 3, 1 and 2 | 3.2 s |
+
+Several joins choose the same free slot from reports that are half a second old, so every bounded number of redirects leaves some of them over, and some clients follow only five.
+The full edge could admit such a join into its reserve, but it cannot tell from those reports that the room elsewhere still exists. That would risk viewers from a failed edge, who rank above a join.
+What remains is to hold a slot at the target before the redirect. [That was removed](routing-by-zone.md) because it caused wrong refusals of its own, and was not built again. It is not shown to be impossible.

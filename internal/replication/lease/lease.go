@@ -70,6 +70,8 @@ type Lease struct {
 	// startedAt and initialPeriod apply until there is a meter.
 	startedAt     time.Time
 	initialPeriod time.Duration
+	// targetDuration is from the last AdoptTargetDuration, or zero.
+	targetDuration time.Duration
 	// releasedUntil is zero unless the source has disconnected.
 	releasedUntil time.Time
 	// restartedAt is the time of the last Restart of this source's lease, or zero.
@@ -155,6 +157,18 @@ func (l *Lease) Renew(added Segment, required []string, now time.Time) {
 		rendition.arrivals[index].duration = added.Duration
 		rendition.recalculate(added.TargetDuration)
 	}
+}
+
+// AdoptTargetDuration precedes Renew if added.TargetDuration is the playlist's, which a single long segment does not raise. An increase
+// discards the meters. Their medians would follow only after half a history, and the lease would expire between those segments.
+func (l *Lease) AdoptTargetDuration(added Segment) {
+	if known := l.meters[added.Rendition]; added.Duration == 0 || !l.IsRequired(added.Rendition) || known != nil && added.Number+1 < known.nextNumber {
+		return
+	}
+	if l.targetDuration > 0 && added.TargetDuration > l.targetDuration {
+		l.meters, l.initialPeriod = nil, added.TargetDuration
+	}
+	l.targetDuration = added.TargetDuration
 }
 
 // ObserveNumber records that another node has a rendition's segments up to number. They count as gaps if the last

@@ -22,8 +22,10 @@ func (s *replicaStream) renewLease(added *segment.Segment, now time.Time) {
 		renewal.Duration = added.Duration
 	}
 	required := listAudioVideoRenditions(added.Multivariant)
-	s.lease.Renew(renewal, required, now)
-	s.receivedLease.Renew(renewal, required, now)
+	for _, renewed := range []*lease.Lease{&s.lease, &s.receivedLease} {
+		renewed.AdoptTargetDuration(renewal)
+		renewed.Renew(renewal, required, now)
+	}
 	if added.PartTarget > 0 { // The segment's upload carries its last part.
 		s.lease.ObservePart(added.PartTarget, now)
 	}

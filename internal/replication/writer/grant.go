@@ -2,6 +2,7 @@ package writer
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -125,6 +126,7 @@ func (w *Writer) acceptGrant(granted pendingGrant, now time.Time) {
 	response := granted.latest
 	w.clockOffsets, w.arrivals = response.ClockOffsets, response.Arrivals
 	w.heads, w.spooledSources, w.silentSince = granted.heads, map[string][]segment.Source{}, granted.silentSince
+	w.grantedHeads = maps.Clone(granted.heads)
 	// An epoch above the spool's continued from the origins' heads in every rendition, even if it delivered only some.
 	hasSuccessor, spoolEpoch := false, w.getSpoolEpoch()
 	for _, head := range w.heads {

@@ -103,7 +103,7 @@ func (w *Writer) StartUploads(now time.Time) []Upload {
 			if !origin.isReachable || queue.isUploading || queue.isEmpty || now.Before(queue.retryAt) {
 				continue
 			}
-			next := origin.findNextUpload(name, rendition, w.options.ListedSegments)
+			next := w.findNextUpload(origin, name, rendition)
 			if queue.isEmpty = next == nil; !queue.isEmpty && (!origin.isOverdue || rendition.isPublished(next)) {
 				queue.isUploading = true
 				if next.MSN > queue.newestSent.MSN || next.Epoch.Compare(queue.newestSent.Epoch) > 0 {
@@ -142,12 +142,20 @@ func getNewestMSN(inventory replication.RenditionInventory) uint64 {
 	return inventory.Entries[len(inventory.Entries)-1].MSN
 }
 
-func (o *originView) findNextUpload(renditionName string, rendition *spooledRendition, listedSegments int) *segment.Segment {
+// awaitsBacklog reports whether an origin whose newest record is head has listed nothing beyond the grant, and less than a playlist has been
+// sealed since. Its viewers then need this epoch from its first segment, however many MSNs the grant has skipped.
+func (w *Writer) awaitsBacklog(renditionName string, rendition *spooledRendition, head replication.Entry) bool {
+	firstIndex := slices.IndexFunc(rendition.segments, func(spooled *segment.Segment) bool { return spooled.Epoch == w.epoch })
+	return head.MSN <= w.grantedHeads[renditionName].MSN && firstIndex >= 0 && len(rendition.segments)-firstIndex <= w.options.ListedSegments
+}
+
+func (w *Writer) findNextUpload(o *originView, renditionName string, rendition *spooledRendition) *segment.Segment {
 	inventory, queue := o.inventory.Renditions[renditionName], o.queues[renditionName]
 	remaining, newest := inventory.Entries, rendition.segments.GetNewest()
 	// The last entry may come from an upload that a split network has held up.
 	for _, head := range remaining[max(len(remaining)-2, 0):] {
-		if replication.DescribeSegment(newest).IsPlaylistAhead(head, listedSegments) && newest.MSN > getNewestMSN(inventory) && queue.answeredBy[newest.Digest] != o.incarnation {
+		if replication.DescribeSegment(newest).IsPlaylistAhead(head, w.options.ListedSegments) && newest.MSN > getNewestMSN(inventory) &&
+			queue.answeredBy[newest.Digest] != o.incarnation && !w.awaitsBacklog(renditionName, rendition, head) {
 			return newest
 		}
 	}

@@ -104,6 +104,8 @@ type Writer struct {
 	epoch     segment.Epoch
 	isGranted bool
 	heads     map[string]segment.Record
+	// grantedHeads holds the origins' heads at the time of the grant.
+	grantedHeads map[string]segment.Record
 	// arrivals is Grant.Arrivals.
 	arrivals map[string][]replication.Arrival
 	// spooledSources is Grant.SpooledSources.

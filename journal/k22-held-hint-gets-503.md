@@ -12,6 +12,6 @@ All requests for a rendition share one call. Without an answer in 0.2 s it refus
 
 **Rejected.** Always holding the request would leave the viewers of parts on a failed edge until it is isolated. Comparing states instead of playlists fails when both edges notice the lag at different times.
 
-**Cost.** The move off an edge that really lags takes one call longer, and at most 0.2 s.
+**Cost.** The move off an edge that really lags takes one call longer, and at most 0.2 s, or 0.6 s [with handshakes](n230-hint-refused-for-a-dead-backup.md).
 
 **Tests.** `TestHeldPreloadHintSurvivesABriefLagOfTheParents`, `TestHeldPreloadHintEndsOnceTheOtherEdgeIsAhead` and `TestHeldPreloadHintEndsIfTheOtherEdgeIsUnreachable` in `internal/delivery`.

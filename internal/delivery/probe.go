@@ -148,7 +148,12 @@ func (p *prober) fetchHealth(url string) (isUp, isDraining bool, err error) {
 
 // fetchStatus returns the status and the Segrelay-Reason that a request for url gets within probeTimeout.
 func (p *prober) fetchStatus(url string) (status int, reasonName string, err error) {
-	request, err := http.NewRequestWithContext(p.ctx, http.MethodGet, url, nil)
+	return p.fetchStatusWithContext(p.ctx, url)
+}
+
+// fetchStatusWithContext is fetchStatus with a context that derives from p.ctx.
+func (p *prober) fetchStatusWithContext(ctx context.Context, url string) (status int, reasonName string, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return 0, "", err
 	}

@@ -12,7 +12,7 @@ In the invalid run the hypervisor took 12% of the edge's cores, and the benchmar
 With 60 edges of one viewer each at 2% of the reference bitrates, in one run, an edge used 1.38% of a core at ea79850 and 1.53% at a961a8d, and a regional 4.8% and 5.8%.
 
 **974 nodes on one machine** at b3a6e8f, with 900 viewers on 24 cores beside other work, gave no result on delay: the load average was 850, and the median delay 20 s. No byte was wrong, and every listed URI was served.
-Viewers skipped numbers, and some got a playlist that ended one MSN earlier than their previous one. Those were not traced.
+Viewers skipped numbers, and some got a playlist that ended one MSN earlier than their previous one. That was traced later, as [N229](n229-late-edge-ends-earlier.md).
 
 At 2ab3227, on 32 idle cores with 900 viewers at 2% of the reference bitrates, one node per tier was killed and then the writer; later the new writer, an origin, a shield and a regional were paused together.
 P1 to P5 held, with a worst delay of 5.86 s, and there were 1,808 stalls. On 13 nodes with 30 viewers, one run each, only the simultaneous pause stalled viewers: all 30 for 0.12 s each, against 3 for 0.37 s at ea79850.

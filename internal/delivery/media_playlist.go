@@ -313,6 +313,9 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 			t.session.RecordPlaylist(&prepared.media, false, now)
 		}
 		timeout, failsOnTimeout := prepared.getReloadTimeout(request, h.settings.Load())
+		if !failsOnTimeout && h.mayPrecedeOtherEdge(t, &reload) {
+			timeout, failsOnTimeout = max(timeout, reload.getMoveTimeout()), true
+		}
 		if request.WaitCount == 0 {
 			t.session.HoldPlaylist(&prepared.media, request.ReceivedAt.Add(timeout), now)
 		}

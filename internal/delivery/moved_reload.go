@@ -18,6 +18,9 @@ import (
 // listedParameter is the query parameter that carries a listedEnd, as "MSN.PARTS".
 const listedParameter = "segrelay-listed"
 
+// minMoveTimeout is below the players' own timeout of 10 s. Under overload, a node can lag for that long before it is isolated.
+const minMoveTimeout = 8 * time.Second
+
 // listedEnd is the end of a media playlist: its last segment, and the number of parts after that.
 type listedEnd struct {
 	msn       uint64
@@ -77,14 +80,22 @@ func replaceQueryValue(request *transport.Request, name, value string) *transpor
 }
 
 // waitForListedEnd returns true, and a result that holds request, while reload ends before the redirecting edge's playlist did.
-// A node that lags is isolated before the timeout, which therefore applies only to numbers from the other side of a split network.
-func (h *Handler) waitForListedEnd(request *transport.Request, t *target, reload *reload, now time.Time) (transport.Result, bool) {
-	awaited := readListedEnd(request.Query)
-	deadline := request.ReceivedAt.Add(standardReloadTimeout * reload.prepared.targetDuration)
-	if awaited.msn == 0 || reload.hasEnded || h.isBeyondLiveEdge(t, awaited.msn, reload.end.msn) || !now.Before(deadline) {
+// The request gets 503 at the timeout, and never the older playlist.
+func (h *Handler) waitForListedEnd(request *transport.Request, _ *target, reload *reload, now time.Time) (transport.Result, bool) {
+	if reload.hasEnded || !reload.end.precedes(readListedEnd(request.Query)) {
 		return transport.Result{}, false
 	}
-	return transport.Result{Wait: reload.changed, Deadline: deadline}, reload.end.precedes(awaited)
+	return h.waitOrRefuse(request, reload.changed, reload.getMoveTimeout(), reasonUpstreamTimeout, now), true
+}
+
+// getMoveTimeout returns how long a request of a viewer from another edge waits for what that viewer may have seen.
+func (r *reload) getMoveTimeout() time.Duration {
+	return max(standardReloadTimeout*r.prepared.targetDuration, minMoveTimeout)
+}
+
+// mayPrecedeOtherEdge reports whether reload, which blocks, ends before the playlist that t's session had from its previous edge.
+func (h *Handler) mayPrecedeOtherEdge(t *target, reload *reload) bool {
+	return reload.msn > reload.end.msn+1 && t.session.Failover.AdoptedAt.Load() != nil && h.isLaggingFor(t)
 }
 
 // pingRetryInterval is the longest that a request waits for one ping before it checks the stream's state again.
@@ -105,15 +116,21 @@ func recordReturn(request *transport.Request, viewer *session.Session) {
 type arrivingReload struct{ liveEdge listedEnd }
 
 // waitForLiveEdge is waitForListedEnd for a session that has just arrived without a redirect. Its previous edge cannot have listed more
-// than this node's parents have heard of since. The timeout covers a record that never arrives.
+// than this node's parents have heard of since. The timeout covers a record that never arrives, and is longer while the node lags.
 func (h *Handler) waitForLiveEdge(request *transport.Request, t *target, reload *reload, now time.Time) (transport.Result, bool) {
 	adoptedAt := t.session.Failover.AdoptedAt.Load()
 	if adoptedAt == nil || reload.msn != 0 || reload.hasEnded {
 		return transport.Result{}, false
 	}
 	deadline := adoptedAt.Add(standardReloadTimeout * reload.prepared.targetDuration)
-	if !now.Before(deadline) || readListedEnd(request.Query).msn != 0 {
+	isExtended := request.ReceivedAt.Before(deadline) && h.isLaggingFor(t)
+	if !isExtended && !now.Before(deadline) || readListedEnd(request.Query).msn != 0 {
 		return transport.Result{}, false
+	}
+	if isExtended {
+		if deadline = request.ReceivedAt.Add(reload.getMoveTimeout()); !now.Before(deadline) {
+			return h.refuse(request, reasonUpstreamTimeout, now), true
+		}
 	}
 	arriving, isKnown := request.State.(arrivingReload)
 	if !isKnown {

@@ -31,10 +31,13 @@ func TestRedirectedPollGetsNoOlderPlaylist(t *testing.T) {
 	}
 }
 
-func TestUnreachableListedEndDelaysAPollAtMostByTheReloadTimeout(t *testing.T) {
+func TestUnreachableListedEndIsRefusedAtTheMoveTimeout(t *testing.T) {
 	f := newFixture(t)
 	path := f.join("") + "low/index.m3u8?" + listedParameter + "="
-	for value, expected := range map[string]time.Duration{"110.0": 3 * time.Second, "118.0": 0, "x": 0, "": 0} {
-		f.start(path+value, transport.Request{}).finishAfter(expected, 200)
+	for _, value := range []string{"110.0", "118.0"} {
+		f.start(path+value, transport.Request{}).finishAfter(8*time.Second, 503)
+	}
+	for _, value := range []string{"109.0", "x", ""} {
+		f.start(path+value, transport.Request{}).finishAfter(0, 200)
 	}
 }

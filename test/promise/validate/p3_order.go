@@ -53,11 +53,26 @@ func validateViewerOrder(x *index, result *Result, exchanges []*history.Exchange
 			for expected < exchange.MSN && (x.isGapInAnyVariant(exchange.Track, expected) || x.hasReceivedGap(exchanges[:index], expected)) {
 				expected++
 			}
-			result.require("viewer-sequence", exchange.MSN == expected || exchange.MSN > expected && x.hasSplitHealing(previous.End, exchange.End), exchange.End,
+			mayJump := x.hasSplitHealing(previous.End, exchange.End) || x.isSkipOfSplit(previous, exchange, expected)
+			result.require("viewer-sequence", exchange.MSN == expected || exchange.MSN > expected && mayJump, exchange.End,
 				"%v: expected MSN %d after MSN %d from %s", exchange, expected, previous.MSN, previous.Node)
 		}
 		previous = exchange
 	}
+}
+
+// isSkipOfSplit reports whether next is the first segment of a takeover during a split, which skips the MSNs that the other side may
+// have used. Its node has listed none from expectedMSN on, and none of the window before it.
+func (x *index) isSkipOfSplit(previous, next *history.Exchange, expectedMSN uint64) bool {
+	if next.MSN <= expectedMSN || !x.hasSplit(previous.End, next.End) {
+		return false
+	}
+	for msn, found := range x.published[next.Track] {
+		if listedAt, isListed := found.listedAt[next.Node]; isListed && listedAt <= next.End && msn < next.MSN && (msn >= expectedMSN || msn+history.WindowLength >= next.MSN) {
+			return false
+		}
+	}
+	return true
 }
 
 // isGapInAnyVariant reports whether msn is a gap in played or in a rendition that shares its numbers.

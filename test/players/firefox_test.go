@@ -27,7 +27,6 @@ const firefoxPage = `<!doctype html><iframe src="/" width="640" height="600"></i
 </script>`
 
 // firefoxPreferences sends every request for another host than loopback to the port of the test's server, which refuses it.
-// Without a default route Firefox would also report that it is offline, and hls.js then retries no failed segment.
 const firefoxPreferences = `
 user_pref("network.proxy.type", 1);
 user_pref("network.proxy.http", "127.0.0.1");
@@ -40,7 +39,6 @@ user_pref("network.dns.disabled", true);
 user_pref("network.trr.mode", 5);
 user_pref("network.captive-portal-service.enabled", false);
 user_pref("network.connectivity-service.enabled", false);
-user_pref("network.manage-offline-status", false);
 user_pref("dom.ipc.processPrelaunch.enabled", false);
 user_pref("browser.newtab.preload", false);
 user_pref("browser.preonboarding.enabled", false);

@@ -58,6 +58,17 @@ const createLoadPolicy = (maxTimeToFirstByteMs) => {
 };
 
 /**
+ * Reports a request without a response with no status instead of 0. After status 0, hls.js retries nothing
+ * until navigator.onLine is true, and a browser can report false although it reaches the edges.
+ */
+class RequestLoader extends Hls.DefaultConfig.loader {
+  /** @type {import('hls.js').Loader<import('hls.js').LoaderContext>['load']} */
+  load(context, config, callbacks) {
+    super.load(context, config, { ...callbacks, onError: (error, ...rest) => callbacks.onError({ ...error, code: error.code || undefined }, ...rest) });
+  }
+}
+
+/**
  * @param {Join} join Answers the request for the multivariant playlist, which would otherwise join again.
  * @param {import('hls.js').LoaderConfig} loadPolicy Replaces hls.js's 0.8 s timeout for a part's blocking reload,
  *   which expires before the edge's and so cannot distinguish a paused encoder from a hung edge.
@@ -65,7 +76,7 @@ const createLoadPolicy = (maxTimeToFirstByteMs) => {
  * @returns {import('hls.js').PlaylistLoaderConstructor}
  */
 const createPlaylistLoader = (join, loadPolicy, probe) => {
-  const DefaultLoader = /** @type {import('hls.js').PlaylistLoaderConstructor} */ (Hls.DefaultConfig.loader);
+  const DefaultLoader = /** @type {import('hls.js').PlaylistLoaderConstructor} */ (RequestLoader);
   return class extends DefaultLoader {
     /** @type {import('hls.js').Loader<import('hls.js').PlaylistLoaderContext>['load']} */
     load(context, config, callbacks) {
@@ -212,6 +223,7 @@ class PlaybackSession {
     this.#video = video;
     const hasParts = join.playlist.includes('/parts.m3u8');
     this.hls = new Hls({
+      loader: RequestLoader,
       pLoader: createPlaylistLoader(join, this.#playlistPolicy.default, this.#edgeProbe),
       abrController: createAbrController(),
       playlistLoadPolicy: this.#playlistPolicy,

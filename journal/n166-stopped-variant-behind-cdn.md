@@ -11,6 +11,8 @@ With two variants of equal bitrate and resolution, Shaka Player and the segrelay
 
 **Cost.** Each cache holds one more copy of the playlists. Segments are shared as before.
 
-**Open.** JavaScript players get gaps from a CDN, where an edge answers 410. They leave by themselves unless the other variant has the same bitrate and resolution. A name for them was not tried.
+**JavaScript players** got gaps from a CDN, where an edge answers 410. They froze because they had [merged the two variants](n224-identical-variants-are-merged.md), which no longer happens.
+The redirect also adds `?player=script` for them, which selects the 410, because hls.js never loads a gap in a playlist with parts. That costs one more copy of the playlists.
+Through the sample Varnish, the segrelay player, Shaka Player, hls.js and video.js all played on without a freeze, with the parameter and without it, in one run each. Before, the first two stayed frozen.
 
-**Tests.** `TestFFmpegLeavesAStoppedVariantThroughACDN`, and the expected failure `TestScriptIsRefusedAStoppedVariantThroughACDN`, in `internal/delivery`.
+**Tests.** `TestFFmpegLeavesAStoppedVariantThroughACDN` and `TestScriptIsRefusedAStoppedVariantThroughACDN` in `internal/delivery`.

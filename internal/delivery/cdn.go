@@ -26,6 +26,9 @@ const formParameter, chromiumFormName, gstreamerFormName = "player", "chromium",
 // ffmpegFormName selects the standard playlist, but a redirect from a stopped variant, which ffmpeg and mpv do not leave by themselves.
 const ffmpegFormName = "ffmpeg"
 
+// scriptFormName selects the standard playlist, but 410 for a stopped variant. hls.js does not leave gaps in a playlist with parts.
+const scriptFormName = "script"
+
 var sharedForms = map[string]int{chromiumFormName: formUndated, gstreamerFormName: formGStreamer}
 
 // appendPlayerForm returns location with the name of the form that the player of request needs.
@@ -41,6 +44,8 @@ func appendPlayerForm(location string, request *transport.Request) string {
 		return location + separator + formParameter + "=" + gstreamerFormName
 	case libavformatPlayer:
 		return location + separator + formParameter + "=" + ffmpegFormName
+	case scriptPlayer:
+		return location + separator + formParameter + "=" + scriptFormName
 	}
 	return location
 }
@@ -57,6 +62,8 @@ func identifyRecipient(request *transport.Request) player {
 		return gstreamerPlayer
 	case ffmpegFormName:
 		return libavformatPlayer
+	case scriptFormName:
+		return scriptPlayer
 	}
 	return standardPlayer
 }
@@ -132,6 +139,7 @@ func (h *Handler) serveSharedMultivariant(request *transport.Request, streamName
 	}
 	body := playlist.RenderMultivariant(offer.multivariant, playlist.MultivariantOptions{
 		Pathways: []playlist.Pathway{pathway}, IsAvailable: offer.listsRendition, ListsParts: h.requestsParts(request, offer),
+		SeparatesVariants: true, // A script may have been linked to the CDN without scriptFormName.
 	})
 	if body == nil {
 		return h.refuse(request, reasonUpstreamTimeout, now) // The variants were removed during the call.

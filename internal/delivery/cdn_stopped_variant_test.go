@@ -1,11 +1,9 @@
 package delivery
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/segrelay/segrelay/internal/segment"
-	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
@@ -30,13 +28,6 @@ func TestFFmpegLeavesAStoppedVariantThroughACDN(t *testing.T) {
 
 func TestScriptIsRefusedAStoppedVariantThroughACDN(t *testing.T) {
 	f, query := newStoppedVariantFixture(t), appendPlayerForm("", &transport.Request{FetchDestination: "empty"})
-	var violation error
-	switch status := f.start("/cdn/final/high/index.m3u8"+query, cacheRequest).finish(0).Status(); status {
-	case 200:
-		violation = fmt.Errorf("expected 410 as from an edge, got %d with gaps", status)
-	case 410:
-	default:
-		t.Fatalf("expected 410, got %d", status)
-	}
-	testutil.ExpectFailure(t, "N166", violation)
+	requireContains(t, f.start(cdnJoinPath+query, cacheRequest).finish(200), "low/index.m3u8?player=script")
+	f.start("/cdn/final/high/index.m3u8"+query, cacheRequest).finishAfter(0, 410)
 }

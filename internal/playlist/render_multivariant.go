@@ -33,6 +33,8 @@ type MultivariantOptions struct {
 	ListsParts bool
 	// VariantQuery, with its question mark, replaces Pathway.Query in the URI of each variant stream unless it is empty.
 	VariantQuery string
+	// SeparatesVariants applies separateVariants.
+	SeparatesVariants bool
 }
 
 // RenderMultivariant lists the available entries of source once per pathway, in the encoder's order
@@ -55,6 +57,9 @@ func RenderMultivariant(source *segment.Multivariant, options MultivariantOption
 	}
 	if !slices.ContainsFunc(entries, func(item Item) bool { return item.Tag == TagStreamInf }) {
 		return nil
+	}
+	if options.SeparatesVariants {
+		separateVariants(entries)
 	}
 
 	var text strings.Builder

@@ -1,0 +1,16 @@
+# N224: JavaScript players could not leave a variant whose attributes equal another's
+
+**Found by** a tester, which is a model, as a lead: hls.js stopped on a 410.
+
+**Symptom.** Two RTMP encoders sent the same clip as one ladder, and the first was killed. From an edge, default hls.js was still frozen 13 s later, and the segrelay player froze for 4.8 s until it had joined again.
+[Through a CDN](n166-stopped-variant-behind-cdn.md), the segrelay player and Shaka Player stayed frozen.
+
+**Cause.** The players take such variants for copies of one. Shaka Player 5.3.8 groups them in `HlsParser.groupTagsByKey_`, unless content steering has given each a `STABLE-VARIANT-ID`. hls.js 1.7.4 ignores that attribute.
+A 410 or a gap then leaves the player no other variant to switch to.
+
+**Fix.** For JavaScript players and under `/cdn/`, each further variant with the same `BANDWIDTH`, `RESOLUTION`, `FRAME-RATE`, `CODECS` and audio group gets a `BANDWIDTH` that is 1 lower. The first thereby stays the preferred one.
+All four JavaScript players then played on without a freeze, from an edge and through the sample Varnish, in one run each.
+
+**Cost.** Those playlists differ from the encoder's attribute by 1 bit/s. An edge's other clients get it unchanged, and so does a script that it cannot identify, as over plain HTTP.
+
+**Tests.** `TestIdenticalVariantsGetDistinctBandwidthsOnlyOnRequest` in `internal/playlist`, and `TestScriptsAndCachesGetIdenticalVariantsSeparated` in `internal/delivery`.

@@ -19,7 +19,7 @@ Taking a playlist that only adds a part as a possible restart gave it to the oth
 
 **Cost.** After a crash and a restart with other files, up to three segments wait 0.2 s each when the new numbers pass the old ones. Two encoders that stay at the same number publish nothing until the operator stops them.
 
-**Limits.** The rules apply to processes with different files. If the running encoder dies within the same second in which a paused one resumes at its number, their uploads can still be confused.
+**Limits.** If the running encoder dies within the same second in which a paused one resumes at its number, their uploads can still be confused.
 
 **Tests.** `TestPausedEncoderThatResumesBesideItsReplacementKeepsItsSection`, `TestPauseGivesNeitherOfTwoEncodersTheOthersSection` and `TestEncoderThatStaysBehindAfterAPauseGetsNoOtherSection` in `internal/ingest/hlspush`.
 The last two pause either encoder or the publisher, with parts, dates and reordered uploads. All 2,400 schedules of one larger run passed.

@@ -53,6 +53,10 @@ type file struct {
 	isOverdue bool
 	// replacedAt is the completion of other bytes that were waiting for their entry when this file replaced them, or zero.
 	replacedAt time.Time
+	// changedAt is the start of the first of the consecutive uploads of its path that had these bytes.
+	changedAt time.Time
+	// isAmbiguous is true for a resource that either of two encoders may have sent.
+	isAmbiguous bool
 	// isSaved is true once markUnusedFiles has added it to the snapshot.
 	isSaved bool
 	// isFromCurrentProcess is true if the end of a tie has shown that no rejected process sent it.
@@ -140,7 +144,7 @@ func (s *fileStore) complete(upload Upload, data []byte, now time.Time) {
 	if isTimely {
 		return
 	}
-	stored := &file{Upload: upload, data: data, checksum: crc32.ChecksumIEEE(data), completedAt: now, usedAt: now, isOverdue: isExpected}
+	stored := &file{Upload: upload, data: data, checksum: crc32.ChecksumIEEE(data), completedAt: now, usedAt: now, isOverdue: isExpected, changedAt: upload.startedAt}
 	previous := s.files[upload.path]
 	if paired := s.paired.find(upload.path); paired != nil {
 		stored.needsNoReport = paired.checksum == stored.checksum
@@ -153,6 +157,9 @@ func (s *fileStore) complete(upload Upload, data []byte, now time.Time) {
 		if previous.checksum != stored.checksum && !previous.isResource {
 			s.reportUnused(replaced, "another upload replaced it")
 			previous.replacedAt, stored.replacedAt = now, previous.completedAt // Either may stay.
+		}
+		if previous.checksum == stored.checksum {
+			stored.changedAt = previous.changedAt
 		}
 		if replaced == stored {
 			return

@@ -146,7 +146,7 @@ func (s *source) resumeProcess(continued *history, received *listing, files *fil
 	timeout := 2 * max(s.targetDuration, time.Second)
 	hasReplacedIt := current.process.clock.arrivedAt.Sub(continued.getLastEntry().listedAt) > timeout
 	isLive := received.getArrivalTime().Sub(current.getLastEntry().listedAt) < timeout
-	if (current.process.hasReturned || current.run.followsEnd || hasReplacedIt) && !current.isEnded && isLive {
+	if (current.process.hasReturned || current.run != nil && current.run.followsEnd || hasReplacedIt) && !current.isEnded && isLive {
 		current.process.hasReturned = current.process.hasReturned || hasReplacedIt
 		s.rejectListing(continued, received, files)
 		return
@@ -220,8 +220,10 @@ func (a *Adapter) chooseResourceVersion(kind string, current *history, pending *
 	case !stored.knownAt.IsZero(), isKnown && own.checksum == stored.checksum:
 	case !isKnown && stored.selected != nil && current.process.first.startedAt.Sub(stored.completedAt) > current.getReplacementTimeout(kindSection):
 		return stored.selected, nil // The process has sent no file, and stored is that of a rejected one.
+	case !isKnown && a.mayBeSimultaneous(current, stored):
+		return nil, fmt.Errorf("its %s %s was uploaded twice within one segment, perhaps by two encoders", kind, stored.path)
 	case !isKnown:
-		if current.process.hasReturned && kind == kindSection && a.isUsedByOverlappingProcess(current, stored) {
+		if current.process.hasReturned && kind == kindSection && a.isUsedByOverlappingProcess(current, stored) && !a.isSentByBothProcesses(current, stored) {
 			return nil, fmt.Errorf("another encoder has replaced its %s %s; restart the encoder or have it resend the file", kind, stored.path)
 		}
 	case own.foreignChecksum == stored.checksum || a.assignToLaterProcess(kind, current, stored) || a.isUsedByOverlappingProcess(current, stored):
@@ -231,6 +233,21 @@ func (a *Adapter) chooseResourceVersion(kind string, current *history, pending *
 		return nil, fmt.Errorf("its %s %s %w", kind, stored.path, errReplaced)
 	}
 	return stored, nil
+}
+
+// mayBeSimultaneous reports whether stored has replaced an unused file so quickly that either may be that of the process of
+// current. That ends when the process has listed a second segment, and no other process has appeared.
+func (a *Adapter) mayBeSimultaneous(current *history, stored *file) bool {
+	if stored.completedAt.Sub(stored.replacedAt) > current.getLastEntry().duration {
+		return false
+	}
+	for _, other := range a.files.files {
+		if !other.isResource && other.order > stored.order && other.completedAt.Sub(other.replacedAt) < current.getLastEntry().duration {
+			stored.isAmbiguous = true // Two bodies have followed the two files.
+		}
+	}
+	isAlone := !stored.isAmbiguous && !slices.ContainsFunc(a.sources[current.path].superseded, func(other *history) bool { return other.hasOverlapped(current) })
+	return !isAlone || len(current.entries) == 1 && !current.isEnded && !a.isDraining
 }
 
 // getReplacementTimeout returns how long after a replaced resource of kind the first segment of another process is awaited.
@@ -258,6 +275,14 @@ func (a *Adapter) assignToLaterProcess(kind string, current *history, stored *fi
 		}
 	}
 	return isAssigned
+}
+
+// isSentByBothProcesses reports whether stored repeats, with no other bytes in between, the file of a process that began before that of current.
+func (a *Adapter) isSentByBothProcesses(current *history, stored *file) bool {
+	return slices.ContainsFunc(a.sources[current.path].superseded, func(other *history) bool {
+		startedAt := other.process.first.startedAt
+		return startedAt.Before(current.process.first.startedAt) && !stored.changedAt.After(startedAt) && stored.startedAt.After(startedAt)
+	})
 }
 
 // isUsedByOverlappingProcess reports whether the process of another encoder than that of current uses the bytes of stored.

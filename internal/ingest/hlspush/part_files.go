@@ -70,6 +70,9 @@ func (a *Adapter) joinParts(current *history, pending *entry, now time.Time) (jo
 			}
 			return nil, nil, settleDelay
 		}
+		if joined.completedAt.Sub(joined.replacedAt) < pending.duration*3/4 {
+			return nil, nil, 0 // Two encoders have sent the part, so the others may be from either.
+		}
 		bodies = append(bodies, joined.data)
 	}
 	joined.path, joined.data = a.files.resolvePath(pending.paths), slices.Concat(bodies...)

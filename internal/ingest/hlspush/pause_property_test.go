@@ -26,6 +26,7 @@ type pausedOverlap struct {
 	// bodyDelay is the time from a playlist to its segment, and maxJitter bounds a random delay of each upload.
 	bodyDelay, maxJitter time.Duration
 	hasDates             bool
+	hasEqualSections     bool
 	// sectionDelay is the time from an encoder's start to its initialization section, or zero for 0.4 s.
 	sectionDelay time.Duration
 	// hasParts lists each segment as two parts, of which the second is "+" and the encoder's label.
@@ -69,7 +70,7 @@ func runPausedOverlap(t *testing.T, settings pausedOverlap, random *rand.Rand) *
 		if e.header = "#EXT-X-MAP:URI=\"init.mp4\"\n"; settings.hasDates {
 			e.startTime = startedAt.Add(start)
 		}
-		addUpload(start+cmp.Or(settings.sectionDelay, 400*time.Millisecond), "init.mp4", e.label+"init")
+		addUpload(start+cmp.Or(settings.sectionDelay, 400*time.Millisecond), "init.mp4", map[bool]string{false: e.label}[settings.hasEqualSections]+"init")
 		addUpload(start+1020*time.Millisecond, "master.m3u8", e.formatMultivariant())
 		stepCount := 1
 		if e.tags = map[int]string{}; settings.hasParts {
@@ -117,7 +118,9 @@ func runPausedOverlap(t *testing.T, settings pausedOverlap, random *rand.Rand) *
 	}
 	f.advance(time.Second)
 	t.Logf("\n%s\n%s\n%s", f.describe("a"), f.describe("b"), strings.Join(f.problems, "\n"))
-	f.expectMatchingResources()
+	if !settings.hasEqualSections {
+		f.expectMatchingResources()
+	}
 	for _, sealed := range slices.Concat(f.published["a"], f.published["b"]) {
 		if body := string(sealed.Body); strings.Contains(body, "x") && strings.Contains(body, "y") {
 			t.Fatalf("segment %s has parts of both encoders", body)
@@ -145,7 +148,7 @@ func (f *fixture) expectOneEncoderAtTheEnd(settings pausedOverlap, segmentCount 
 	}
 }
 
-const pauseSeedCount = 10
+const pauseSeedCount = 12
 
 func TestPauseGivesNeitherOfTwoEncodersTheOthersSection(t *testing.T) {
 	for _, paused := range []string{"x", "y", "publisher"} {
@@ -154,6 +157,7 @@ func TestPauseGivesNeitherOfTwoEncodersTheOthersSection(t *testing.T) {
 				t.Parallel()
 				random := rand.New(rand.NewPCG(seed, 0))
 				settings := drawPausedOverlap(random, paused)
+				settings.hasEqualSections = seed%4 == 3
 				f := runPausedOverlap(t, settings, random)
 				f.expectOneEncoderAtTheEnd(settings, 5)
 			})
@@ -209,6 +213,19 @@ func TestSecondEncoderThatUploadsAtTheSameTimesCostsTheFirstNoSegment(t *testing
 					t.Errorf("expected %s, got %s", expected, own)
 				}
 			}
+		})
+	}
+}
+
+func TestEncodersThatStartTogetherGetNoOtherSection(t *testing.T) {
+	for seed := range uint64(pauseSeedCount) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 3))
+			settings := drawPausedOverlap(random, "")
+			settings.secondStart, settings.stop = time.Duration(random.IntN(3000))*time.Millisecond, 12*time.Second
+			settings.hasEqualSections = seed%3 == 0
+			runPausedOverlap(t, settings, random).expectProblem("two encoders")
 		})
 	}
 }

@@ -130,3 +130,23 @@ func TestOperatorsEndAppliesToAnEncoderThatHasNotListedASegment(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, "N234", violation)
 }
+
+func TestSecondEncoderWithAnEqualSectionTakesOver(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.startEncoder("x", 0, "a"), f.startEncoder("y", 0, "a")
+	first.header = "#EXT-X-MAP:URI=\"init.mp4\"\n"
+	second.header = first.header
+	f.put("init.mp4", "init")
+	first.run(7)
+	f.put("init.mp4", "init")
+	for range 5 {
+		for _, e := range []*encoder{first, second} {
+			f.advance(500 * time.Millisecond)
+			e.putRound()
+		}
+	}
+	second.run(6)
+	if actual := f.describe("a"); !strings.HasSuffix(actual, "ya7 ya8 ya9 ya10") {
+		t.Errorf("expected the second encoder's segments after the first has stopped, got %s and %q", actual, f.problems)
+	}
+}

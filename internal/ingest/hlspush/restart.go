@@ -55,7 +55,7 @@ func compareListing(current *history, received *listing, files *fileStore) compa
 		hasShrunk:       len(received.entries) < current.listedCount,
 		isDistant:       received.getFirstNumber() > lastNumber+maxListedCount,
 		resumesAfterEnd: current.isEnded && !received.isEnded,
-		followsRestart:  current.run.successor != nil,
+		followsRestart:  current.run != nil && current.run.successor != nil,
 	}
 	for _, listed := range received.entries {
 		body, knownEntry := files.files[files.resolvePath(listed.paths)], current.findEntry(listed.number)

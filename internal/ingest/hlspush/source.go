@@ -107,6 +107,8 @@ func (s *source) applyListing(received *listing, files *fileStore) {
 	switch continued := s.findContinuedHistory(received, comparison, files); {
 	case continued != nil:
 		s.resumeProcess(continued, received, files)
+	case (!comparison.advances || comparison.hasChangedBody) && current.isContinuedOnTime(received, comparison):
+		current.merge(received) // A changed body is from a second encoder.
 	case comparison.isRestart() && !comparison.mayBeOvertaken(current, received, received.receivedAt):
 		s.startHistory(received)
 	case comparison.isRestart():

@@ -13,7 +13,7 @@ import (
 // maxReorderedCount is how many segments a listing may skip when a process sends its backlog on several connections.
 const maxReorderedCount = 3
 
-// tie holds the listings that either the current history of a source or rival, whose process has other files, may have sent.
+// tie holds the listings that either the current history of a source or rival may have sent.
 type tie struct {
 	rival *history
 	// listings is in the order of arrival, and not empty.
@@ -87,9 +87,22 @@ func (h *history) isAdvancedBy(received *listing) bool {
 	return h.open == nil || h.open.number < received.open.number || len(h.open.parts) < len(received.open.parts)
 }
 
+// isContinuedOnTime reports whether received, whose comparison with h is compared, extends h when its process is due.
+// A process that has restarted with the same numbers would be later.
+func (h *history) isContinuedOnTime(received *listing, compared comparison) bool {
+	return h.isAdvancedBy(received) && !h.isEnded && compared.matchCount > 0 && !compared.hasConflict && h.measureClockLead(received).Abs() < settleDelay
+}
+
 // isTooEarly reports whether the process of h runs in real time, and cannot have produced received yet.
 func (h *history) isTooEarly(received *listing) bool {
 	return !h.process.clock.isFast && h.measureClockLead(received) >= h.getLastEntry().duration*3/4
+}
+
+// hasOverlapped reports whether the processes of h and current are known to have run at once. A restarted live encoder
+// needs a whole segment duration for its first listing.
+func (h *history) hasOverlapped(current *history) bool {
+	interval := current.process.first.firstListing.getArrivalTime().Sub(h.process.clock.arrivedAt)
+	return h.process != current.process && (h.process.isReported || interval < h.getLastEntry().duration*3/4)
 }
 
 // runsBeside reports whether the process of h was still listing when that of current last did.
@@ -98,7 +111,7 @@ func (h *history) runsBeside(current *history) bool {
 	return current.getLastEntry().listedAt.Sub(last.listedAt) < last.duration*3/2 && (h.process.isReported || last.listedAt.Sub(current.startedAt).Abs() < last.duration*3/2)
 }
 
-// findRival returns a superseded history whose process may have sent received and has other files than the current one, or nil.
+// findRival returns a superseded history whose process may have sent received, or nil.
 func (s *source) findRival(received *listing, files *fileStore) *history {
 	section := files.files[files.resolvePath(received.entries[0].initPaths)]
 	if section != nil && section.order > s.getHistory().firstOrder && !slices.ContainsFunc(s.superseded, func(other *history) bool { return other.firstOrder > section.order }) &&
@@ -110,8 +123,7 @@ func (s *source) findRival(received *listing, files *fileStore) *history {
 		isOvertaken := received.getLastNumber() <= last.number && received.receivedAt.Sub(last.listedAt) < settleDelay
 		continues := other.isAdvancedBy(received) && len(received.entries) >= other.listedCount &&
 			(received.getFirstNumber() <= last.number+1 || received.receivedAt.Sub(last.listedAt) < settleDelay)
-		if (continues || isOvertaken) && (len(received.entries) > 1 || received.open != nil) && !other.isEnded && !other.isTooEarly(received) &&
-			files.haveOtherFiles(other.process, s.getHistory().process) {
+		if (continues || isOvertaken) && (len(received.entries) > 1 || received.open != nil) && !other.isEnded && !other.isTooEarly(received) && other.process != s.getHistory().process {
 			return other
 		}
 	}
@@ -126,7 +138,7 @@ func (h *history) yieldsTo(rival *history, received *listing, files *fileStore) 
 // holdTiedListing adds received to the tie of s, which it may start, and reports whether it did.
 func (s *source) holdTiedListing(received *listing, files *fileStore) bool {
 	current := s.getHistory()
-	if s.tie != nil && s.tie.isFromThirdProcess(received) {
+	if s.tie != nil && s.tie.isFromThirdProcess(received, current) {
 		if s.tie.collidedAt.IsZero() {
 			s.releaseTie(files)
 		} else {
@@ -147,6 +159,10 @@ func (s *source) holdTiedListing(received *listing, files *fileStore) bool {
 	if rival == nil || current.isEnded || current.yieldsTo(rival, received, files) {
 		return false
 	}
+	// Every restart passes its predecessor's last number, so that alone delays only segments that could get a wrong file.
+	if !rival.hasOverlapped(current) && !files.haveOtherFiles(rival.process, current.process) && !current.isTooEarly(received) {
+		return false
+	}
 	if number := received.getLastNumber(); max(number, rival.getLastNumber())-min(number, rival.getLastNumber()) > maxReorderedCount && !current.isTooEarly(received) {
 		return false
 	}
@@ -160,9 +176,10 @@ func (s *source) holdTiedListing(received *listing, files *fileStore) bool {
 }
 
 // isFromThirdProcess reports whether received is the first listing of a new process.
-func (t *tie) isFromThirdProcess(received *listing) bool {
-	first, newest := t.listings[0], t.listings[len(t.listings)-1]
-	return len(received.entries) == 1 && len(newest.entries) > 1 && received.order > newest.order && (received.open == nil || received.getLastNumber() != first.getLastNumber())
+func (t *tie) isFromThirdProcess(received *listing, current *history) bool {
+	newest := t.listings[len(t.listings)-1]
+	addsPart := received.open != nil && min(len(current.entries), len(t.rival.entries)) == 1
+	return len(received.entries) == 1 && len(newest.entries) > 1 && received.order > newest.order && !addsPart
 }
 
 func (t *tie) add(received *listing, current *history) {
@@ -216,7 +233,7 @@ func (s *source) reviewTie(files *fileStore, isDraining bool, now time.Time) {
 	}
 	if !t.isReported {
 		t.isReported = true
-		files.reportProblem("two encoders with different initialization sections or keys upload the same segment numbers to %s; "+
+		files.reportProblem("two encoders upload the same segment numbers to %s; "+
 			"segments that may be from either are not published, so stop both and start one if the stream does not continue", s.path)
 	}
 	newest, duration := t.listings[len(t.listings)-1], current.getLastEntry().duration

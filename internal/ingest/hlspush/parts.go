@@ -30,6 +30,8 @@ type openSegment struct {
 	// first is the first part. end is the media time after the last one.
 	first sequencer.Media
 	end   time.Duration
+	// isClosed is true once closeAbandonedSegment has appended an empty last part.
+	isClosed bool
 }
 
 // setParts sets e.parts from parsed.
@@ -122,7 +124,23 @@ func (a *Adapter) emitOpenParts(owner *source, current *history, now time.Time) 
 		}
 		err = errors.Join(err, a.appendPart(current, media, pending.parts[index], body.data, now))
 	}
-	return err
+	return errors.Join(err, a.closeAbandonedSegment(owner, current, now))
+}
+
+// closeAbandonedSegment appends an empty last part if the encoder has sent EXT-X-ENDLIST within the segment at the floor of
+// current. Viewers of whole segments would otherwise get that segment only after the end's grace period.
+func (a *Adapter) closeAbandonedSegment(owner *source, current *history, now time.Time) error {
+	open := &current.appended
+	if !current.isEnded || len(open.bodies) == 0 || open.isClosed || current.open == nil || current.findEntry(current.floor) != nil {
+		return nil
+	}
+	// EXT-X-ENDLIST may have overtaken the last part, or the playlist that lists it.
+	if waited := now.Sub(owner.listedAt); waited < settleDelay || len(open.bodies) < len(current.open.parts) && waited < a.getReorderTimeout() {
+		return nil
+	}
+	media := open.first
+	media.HasMoreParts, open.isClosed = false, true
+	return a.appendPart(current, media, listedPart{}, nil, now)
 }
 
 // getPartExtension returns the extension of the segment that starts with the part at partPath. GPAC names its parts "5.m4s.0".

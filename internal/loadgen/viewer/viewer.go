@@ -97,14 +97,15 @@ func (v *viewer) runSession() (isLastSession bool) {
 	}
 	v.client = httpclient.NewPool(ctx, clientOptions)
 	defer v.client.Close()
-	defer context.AfterFunc(v.load.running, func() {
-		if v.load.stallWait != nil {
-			context.AfterFunc(v.load.stallWait, abort)
-		}
-		if waiting := v.idle.Load(); !v.profile.slow && waiting != nil && v.load.awaitsStallCause(waiting.bufferEnd) {
-			return
-		} else if v.profile.slow || waiting != nil && waiting.rendition.countListedBefore(waiting.msn, v.load.stopTime) == 0 {
+	abortIfComplete := func() {
+		waiting := v.idle.Load()
+		if v.profile.slow || waiting != nil && !v.load.awaitsStallCause(waiting.bufferEnd) && waiting.rendition.countListedBefore(waiting.msn, v.load.stopTime) == 0 {
 			abort()
+		}
+	}
+	defer context.AfterFunc(v.load.running, func() {
+		if abortIfComplete(); v.load.stallWait != nil {
+			context.AfterFunc(v.load.stallWait, abortIfComplete)
 		}
 	})()
 

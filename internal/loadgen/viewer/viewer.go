@@ -165,7 +165,12 @@ func (v *viewer) findEndTime(leaveTime time.Time) (endTime time.Time, over bool)
 		return endTime, false
 	}
 	caughtUp := v.video.positioned && v.video.rendition.countListedBefore(v.video.nextMSN, endTime) == 0
-	if v.load.running.Err() != nil && v.load.awaitsStallCause(v.history.bufferEnd) && v.failureCount == 0 && v.ctx.Err() == nil {
+	// Only the next segment or EXT-X-ENDLIST shows whether the encoder has caused a stall.
+	awaitsStallCause := caughtUp && !v.profile.slow && v.history.bufferEnd.Before(endTime)
+	if v.load.running.Err() != nil {
+		awaitsStallCause = v.load.awaitsStallCause(v.history.bufferEnd)
+	}
+	if awaitsStallCause && v.failureCount == 0 && v.ctx.Err() == nil {
 		return endTime, false
 	}
 	hasTimedOut := v.ctx.Err() != nil || time.Since(endTime) > v.getMaxDelay()

@@ -46,6 +46,8 @@ type Segment struct {
 	Duration time.Duration
 	// IsFiller marks a segment without a Duration that holds the last picture. It shows that the source still runs.
 	IsFiller bool
+	// IsEnd marks the end of the rendition, which has no Duration.
+	IsEnd bool
 	// TargetDuration is the period of a rendition whose median is not known yet.
 	TargetDuration time.Duration
 }
@@ -146,6 +148,9 @@ func (l *Lease) Renew(added Segment, required []string, now time.Time) {
 	if rendition.isLastGap, rendition.filledAt = added.Duration == 0, (time.Time{}); added.IsFiller {
 		rendition.filledAt = now
 	}
+	if added.Number+1 >= rendition.nextNumber {
+		rendition.hasEnded = added.IsEnd
+	}
 	if added.Number >= rendition.nextNumber {
 		if rendition.nextNumber = added.Number + 1; rendition.isLastGap {
 			return
@@ -182,7 +187,7 @@ func (l *Lease) ObserveNumber(renditionName string, number uint64, now time.Time
 	if rendition.nextNumber == 0 {
 		count = 1
 	}
-	if rendition.nextNumber = number + 1; rendition.isLastGap {
+	if rendition.nextNumber, rendition.hasEnded = number+1, false; rendition.isLastGap {
 		if !rendition.filledAt.IsZero() {
 			rendition.filledAt = now
 		}
@@ -348,11 +353,23 @@ func (l *Lease) GetRemaining(claimant Deficit, now time.Time) time.Duration {
 			remaining = min(remaining, rendition.getDeadline().Sub(now))
 		}
 	}
-	remaining += claimant.Overdue
+	if !l.hasEnded() { // Nothing suggests that a source which has ended resumes together with the claimant's.
+		remaining += claimant.Overdue
+	}
 	if deadline, isKnown := l.getPartDeadline(claimant); isKnown && !claimant.IsBehind {
 		remaining = min(remaining, deadline.Sub(now))
 	}
 	return max(remaining, 0)
+}
+
+// hasEnded reports whether the newest segment of every rendition is its end.
+func (l *Lease) hasEnded() bool {
+	for _, rendition := range l.meters {
+		if !rendition.hasEnded {
+			return false
+		}
+	}
+	return l.HasBegun()
 }
 
 // GetCondition returns the renditions that do not keep up.

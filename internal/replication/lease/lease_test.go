@@ -112,7 +112,7 @@ func TestRealTimeSourceKeepsItsLease(t *testing.T) {
 			if rapid.Bool().Draw(t, "is announced first") {
 				tested.ObserveNumber("video", number, now)
 			}
-			tested.Renew(Segment{"video", number, duration, false, nominal}, nil, now)
+			tested.Renew(Segment{"video", number, duration, false, false, nominal}, nil, now)
 		}
 	})
 }

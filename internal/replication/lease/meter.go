@@ -24,6 +24,8 @@ type meter struct {
 	// nextNumber is above every number that was observed. isLastGap tells whether the newest record was a gap.
 	nextNumber uint64
 	isLastGap  bool
+	// hasEnded is true if that record is the end of the rendition.
+	hasEnded bool
 	// filledAt is the arrival of the newest record if that is a filler, and otherwise zero.
 	filledAt time.Time
 	// period is the median segment duration, the unit of every limit.

@@ -17,7 +17,7 @@ func (s *replicaStream) renewLease(added *segment.Segment, now time.Time) {
 		return
 	}
 	s.observeRunningWriter(now)
-	renewal := lease.Segment{Rendition: added.Rendition, Number: added.MSN, IsFiller: added.IsFiller, TargetDuration: time.Duration(added.TargetDuration) * time.Second}
+	renewal := lease.Segment{Rendition: added.Rendition, Number: added.MSN, IsFiller: added.IsFiller, IsEnd: added.Kind == segment.KindEnd, TargetDuration: time.Duration(added.TargetDuration) * time.Second}
 	if added.Kind == segment.KindMedia && !added.IsFiller {
 		renewal.Duration = added.Duration
 	}

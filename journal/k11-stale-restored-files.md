@@ -6,8 +6,8 @@
 
 **Cause.** The publisher trusts a stored file if the encoder process is older than it.
 
-**Fix for AES-128 keys.** A restored key must give each segment valid padding. Otherwise the segment is withheld, and `problems` names the key. A wrong key passes for 1 segment in 256, so after
-a failure only a padding of at least two bytes clears the key. The first segment after the restart can still pass with that probability.
+**Fix for AES-128 keys.** A restored key must give each segment valid padding. Otherwise the segment is withheld, and `problems` names the key. A wrong key passes for 1 segment in 256, so a padding
+of one byte counts only after a longer one, or if the first block decrypts to a known container. The first segment after the restart can still pass in about 1 case of 65,000.
 
 **Fix for sections.** The snapshot has each playlist's discontinuity sequence and fMP4 fragment number. A restored section is discarded if the fragment numbers have fallen, which shows another muxer.
 Without fragment numbers, it is discarded if the playlist has a discontinuity that the publisher missed. The segments are then withheld, and `problems` names the file.
@@ -25,4 +25,4 @@ it does not: `TestUnequalRenditionsSurviveAFault` requires such a restart to rep
 **Cost.** One AES block for each segment with a restored key. An encoder with sections and no readable fragment numbers must resend its section if it had a discontinuity during the outage.
 Each anchor in the snapshot has two new optional fields. A publisher of ea79850 was upgraded under a running ffmpeg with fMP4 and then restarted again, and the stream continued both times.
 
-**Tests.** `TestRestoredKeyIsUsedOnlyIfItDecryptsTheSegment`, `TestRestoredSectionNeedsTheSameMuxerOrNoDiscontinuity`, and the expected failure `TestSectionThatIsReplacedDuringAnOutageIsNotServedStale`, in `internal/ingest/hlspush`.
+**Tests.** `TestRestoredKeyIsUsedOnlyIfItDecryptsTheSegment`, `TestOneByteOfPaddingDoesNotConfirmARestoredKey`, `TestRestoredSectionNeedsTheSameMuxerOrNoDiscontinuity`, and the expected failure `TestSectionThatIsReplacedDuringAnOutageIsNotServedStale`, in `internal/ingest/hlspush`.

@@ -39,8 +39,8 @@ type file struct {
 	confirmedOrder uint64
 	// knownAt is the last time at which a restored file was known to be current. It is zero for an upload.
 	knownAt time.Time
-	// hasFailedDecryption is true for a restored key that the segments show to be outdated.
-	hasFailedDecryption bool
+	// hasFailedDecryption is true for a restored key that the segments show to be outdated, and hasDecrypted for a current one.
+	hasFailedDecryption, hasDecrypted bool
 	// isContested is true for a resource under whose path two overlapping encoders have uploaded different bytes.
 	// selected is then the file of the encoder that is published, which the snapshot holds, or nil if that is this one.
 	isContested bool

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
+	"encoding/hex"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/segment"
@@ -29,9 +31,11 @@ func (a *Adapter) verifyRestoredKeys(keys []segment.Key, body []byte) error {
 		if err != nil {
 			continue // The file is no raw key, so only its player can use it.
 		}
-		// A wrong key gives a padding of one byte in 1 of 256 segments, so that does not refute an earlier failure.
+		// A wrong key gives a padding of one byte in 1 of 256 segments, so that neither confirms it nor refutes an earlier failure.
 		if paddingSize := measurePadding(block, body); paddingSize != 1 {
-			stored.hasFailedDecryption = paddingSize == 0
+			stored.hasFailedDecryption, stored.hasDecrypted = paddingSize == 0, paddingSize > 1
+		} else if !stored.hasDecrypted && !stored.hasFailedDecryption && !startsWithMedia(block, attributes.Get("IV"), body) {
+			return fmt.Errorf("no segment has shown that its stored key %s is current", key.Resource.Path)
 		}
 		if stored.hasFailedDecryption {
 			return fmt.Errorf("its stored key %s does not decrypt it; restart the encoder or have it resend the file", key.Resource.Path)
@@ -54,6 +58,19 @@ func findDecryptingKey(pending *entry, body []byte, stored, replaced *file) *fil
 		return nil
 	}
 	return decrypting[0]
+}
+
+// startsWithMedia reports whether the first block of ciphertext decrypts to the start of an fMP4, packed audio or WebVTT segment.
+// MPEG-TS needs no case, because its packets never leave one byte of padding.
+func startsWithMedia(block cipher.Block, hexadecimalIV string, ciphertext []byte) bool {
+	iv, err := hex.DecodeString(strings.TrimPrefix(strings.ToLower(hexadecimalIV), "0x"))
+	if err != nil || len(iv) != aes.BlockSize {
+		return false
+	}
+	plaintext := make([]byte, aes.BlockSize)
+	cipher.NewCBCDecrypter(block, iv).CryptBlocks(plaintext, ciphertext[:aes.BlockSize])
+	return slices.Contains([]string{"styp", "sidx", "moof", "emsg", "prft"}, string(plaintext[4:8])) ||
+		bytes.HasPrefix(plaintext, []byte("ID3")) || bytes.HasPrefix(plaintext, []byte("WEBVTT"))
 }
 
 // hasLastBlock reports whether the last AES block of ciphertext can be decrypted without the IV.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/testutil"
@@ -80,4 +81,35 @@ func TestSectionThatIsReplacedDuringAnOutageIsNotServedStale(t *testing.T) {
 		}
 	}
 	testutil.ExpectFailure(t, "K11", violation)
+}
+
+func TestOneByteOfPaddingDoesNotConfirmARestoredKey(t *testing.T) {
+	const storedKey, rotatedKey = "the-first-key-16", "a-rotated-key-16"
+	block, err := aes.NewCipher([]byte(storedKey))
+	testutil.Must(t, err)
+	var misleading string
+	for index := 0; misleading == "" || measurePadding(block, []byte(misleading)) != 1; index++ {
+		misleading = encryptSegment(t, rotatedKey, fmt.Sprintf("%40d", index))
+	}
+	for _, bodies := range [][]string{
+		{misleading, encryptSegment(t, rotatedKey, strings.Repeat("x", 40))},
+		{encryptSegment(t, storedKey, strings.Repeat("x", 47)), encryptSegment(t, storedKey, strings.Repeat("x", 40))},
+	} {
+		f := newFixture(t)
+		e := f.startEncoder("x", 0, "a")
+		e.header = "#EXT-X-KEY:METHOD=AES-128,URI=\"key\"\n"
+		f.put("key", storedKey)
+		e.run(6)
+		f.restartPublisher()
+		for _, body := range bodies {
+			e.runRound(func(rendition string, number int) {
+				f.put(e.getSegmentPath(rendition, number), body)
+				e.putPlaylist(rendition, number)
+			})
+		}
+		f.advance(time.Second)
+		if actual, expected := len(f.published["a"])-6, map[bool]int{false: 2}[bodies[0] == misleading]; actual != expected {
+			t.Errorf("expected %d segments after the restart, got %d", expected, actual)
+		}
+	}
 }

@@ -18,7 +18,7 @@ A restart of the home edge at that point did not help: five of five players, aft
 | List only the backup while it is in use, so that it is never banned | Rejected by reading. A viewer who alone cannot reach the backup would have no way back, which takes only one failure |
 
 **Tests.** `TestSteeringOfAScriptListsNoFailedBackup` in `internal/delivery`, and `TestDefaultPlayersSurviveCrashesOfTheirEdgesInTurn` in `test/players` (long mode).
-`TestDefaultShakaReturnsToABackupThatFailedBefore` shows the open case, and is expected to fail.
+`TestDefaultShakaReturnsToABackupThatFailedBefore` shows the open case, and is expected to fail. It excuses a freeze only with error 1002 at the home edge and no playlist request at the backup.
 
 ## A silent edge: no answer of a server avoids it
 

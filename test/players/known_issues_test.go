@@ -1,6 +1,9 @@
 package players
 
 import (
+	"math"
+	"regexp"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -42,7 +45,14 @@ func TestDefaultShakaReturnsToABackupThatFailedBefore(t *testing.T) {
 	waitUntilPlaying(t, viewers)
 	faultTime := injectFault(t, killFault, live.home, viewers)
 	// Steering may have returned the player before the backup's restart.
-	testutil.ExpectIntermittentFailure(t, "K24", viewers[0].checkPlayback(faultTime, time.Now(), computeMaxFreeze(promisedDelay)))
+	violation := viewers[0].checkPlayback(faultTime, time.Now(), computeMaxFreeze(promisedDelay))
+	_, logSinceFault, _ := strings.Cut(viewers[0].formatLog(math.MaxInt), "EVENT: kill "+live.home.Name)
+	hasRetriedHome := strings.Contains(logSinceFault, "ERR_CONNECTION_REFUSED "+live.home.URL) && strings.Contains(logSinceFault, "error 1002")
+	hasTriedBackup := regexp.MustCompile("GET " + regexp.QuoteMeta(live.backup.URL) + `\S*\.m3u8`).MatchString(logSinceFault)
+	if violation != nil && (!hasRetriedHome || hasTriedBackup) {
+		t.Fatalf("expected a freeze only with error 1002 at the home edge and no playlist request at the backup, got: %v", violation)
+	}
+	testutil.ExpectIntermittentFailure(t, "K24", violation)
 }
 
 func TestGStreamerContinuesWhenPushedTimestampsRestart(t *testing.T) {

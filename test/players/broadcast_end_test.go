@@ -1,0 +1,38 @@
+package players
+
+import (
+	"fmt"
+	"os/exec"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/browsertest"
+)
+
+func TestVideoJSEndsWithTheBroadcast(t *testing.T) {
+	runInParallel(t)
+	live := startBroadcast(t, broadcastOptions{})
+	viewers := startViewers(t, live.getJoinURL(), defaultVideoJS, documentedVideoJS)
+	waitUntilPlaying(t, viewers)
+	waitForCondition := func(observed viewer, condition string) {
+		testutil.WaitUntil(t, startTimeout, func() error {
+			if !browsertest.Evaluate[bool](t, observed.tab, "{ const video = document.querySelector('video'); "+condition+" }") {
+				return fmt.Errorf("%s: expected %s; its log ends:\n%s", observed.player.name, condition, observed.formatLog(failureLogLineCount))
+			}
+			return nil
+		})
+	}
+	live.stopEncoder(syscall.SIGKILL)
+	waitForCondition(viewers[0], "video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA") // It has appended the last segment.
+	testutil.Must(t, exec.Command(live.home.Binary, "stream", "end", streamName, "--publisher", getOrigin(t, live.ingestURL)).Run())
+	waitForCondition(viewers[1], "video.ended")
+	waitForCondition(viewers[0], "videojs.getAllPlayers()[0].duration() - video.currentTime < 0.5") // It has received EXT-X-ENDLIST.
+	time.Sleep(time.Second)
+	var violation error
+	if !browsertest.Evaluate[bool](t, viewers[0].tab, "document.querySelector('video').ended") {
+		violation = fmt.Errorf("%s has not ended 1 s after EXT-X-ENDLIST", viewers[0].player.name)
+	}
+	testutil.ExpectIntermittentFailure(t, "N243", violation) // A player that has stalled before the last segment ends.
+}

@@ -7,9 +7,10 @@
 **Cause.** In video.js 8.24.1, `onError.AUDIO` in `media-groups.js` answers any failed request of an alternate track by enabling the default one. It tries no other pathway first.
 
 **No answer of a server avoids it.** The request fails because its edge is gone, and steering cannot move the player before the crash.
+The track to which it returns is the group's `DEFAULT=YES` member, or else its first. Both are fixed by the multivariant playlist, which is sent before the viewer chooses.
 
 **Remedy.** The [documented settings](../docs/players.md#videojs) select the track again 3 s after a failed request. All 16 such players ended on their language, 11 of them after the fallback.
 
-**Also seen.** With parts and separate audio, video.js froze for about 3 s at a third to a half of the crashes, with and without those settings and the fallback. One froze for 8.6 s on overloaded cores. The cause was not examined.
+**Also seen.** With parts and separate audio, video.js [freezes at some crashes](n244-videojs-overwrites-its-buffer-at-a-failover.md).
 
 **Test.** `TestVideoJSKeepsItsLanguageWhenItsEdgeCrashes` in `test/players` asserts the remedy, and expects the default player to fail in some runs.

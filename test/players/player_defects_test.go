@@ -54,6 +54,9 @@ func TestChromiumResumesAfterAPauseDuringAReload(t *testing.T) {
 	waitUntilPlaying(t, viewers)
 }
 
+// maxOverwriteFreeze exceeds the 8.6 s for which video.js has frozen on overloaded cores.
+const maxOverwriteFreeze = 12 * time.Second
+
 func TestVideoJSKeepsItsLanguageWhenItsEdgeCrashes(t *testing.T) {
 	runInParallel(t)
 	live := startBroadcast(t, broadcastOptions{joinQuery: "?latency=low", startSource: func(ingestURL string) {
@@ -74,9 +77,14 @@ func TestVideoJSKeepsItsLanguageWhenItsEdgeCrashes(t *testing.T) {
 		return nil
 	}
 	time.Sleep(2 * time.Second)
-	markEvent(viewers, "kill "+live.home.Name)
+	faultTime := markEvent(viewers, "kill "+live.home.Name)
 	live.home.Kill()
 	time.Sleep(steadyDuration)
 	testutil.ExpectIntermittentFailure(t, "N164", checkLanguage(viewers[0]))
 	testutil.WaitUntil(t, startTimeout, func() error { return checkLanguage(viewers[1]) })
+	waitUntilPlaying(t, viewers)
+	for _, observed := range viewers { // At its new edge, video.js appends parts over those that it is playing.
+		testutil.ExpectIntermittentFailure(t, "N244", observed.checkPlayback(faultTime, time.Now(), maxSteadyFreeze))
+		requirePlayback(t, observed, faultTime, maxOverwriteFreeze)
+	}
 }

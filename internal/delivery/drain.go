@@ -106,7 +106,7 @@ func (h *Handler) adaptDrainRedirect(request *transport.Request, redirect *trans
 	if isBrowserScript(request) && strings.HasSuffix(request.Path, "/"+playlist.PartPlaylistName) && !h.drain.hasRedirectPeriodEnded.Load() {
 		h.drain.requireUntil(now.Add(targetDuration)) // A closed listener would move the player within a segment.
 	}
-	if isBrowserScript(request) || strings.Contains(h.settings.Load().SharedURL+"/", "://"+request.Host+"/") {
+	if isBrowserScript(request) || hasHost(h.settings.Load().SharedURL, request.Host) {
 		return redirect // The player reacts to the closed listener.
 	}
 	if hasBackup && h.drain.hasRedirectPeriodEnded.Load() {

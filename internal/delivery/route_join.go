@@ -133,7 +133,17 @@ func (h *Handler) chooseJoinRoute(request *transport.Request, isRefusedHere bool
 
 // isAtOwnURL reports whether request names the host of this edge's URL.
 func (h *Handler) isAtOwnURL(request *transport.Request) bool {
-	return strings.HasSuffix(h.settings.Load().Self.URL, "://"+request.Host)
+	return hasHost(h.settings.Load().Self.URL, request.Host)
+}
+
+// hasHost reports whether host, a request's Host header, is that of baseURL. Clients may change its case, and omit a default port.
+func hasHost(baseURL, host string) bool {
+	scheme, expected, _ := strings.Cut(baseURL, "://")
+	defaultPort := ":80"
+	if scheme == "https" {
+		defaultPort = ":443"
+	}
+	return expected != "" && strings.EqualFold(strings.TrimSuffix(expected, defaultPort), strings.TrimSuffix(host, defaultPort))
 }
 
 func (h *Handler) followJoinRoute(request *transport.Request, stream string, route routing.JoinRoute, cause reason, now time.Time) transport.Result {

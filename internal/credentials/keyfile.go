@@ -9,7 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
+	"github.com/segrelay/segrelay/internal/atomicfile"
 )
 
 const (
@@ -83,5 +83,5 @@ func (f *keyFile) write(path string) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, content, 0o600, renameio.WithTempDir(filepath.Dir(path)))
+	return atomicfile.WriteFile(path, content, 0o600)
 }

@@ -8,8 +8,7 @@ import (
 	"path/filepath"
 	"sync"
 
-	"github.com/google/renameio/v2"
-
+	"github.com/segrelay/segrelay/internal/atomicfile"
 	"github.com/segrelay/segrelay/internal/diskstore"
 )
 
@@ -46,7 +45,7 @@ func (f *stateFile) save() error {
 	defer f.mu.Unlock()
 	content, err := diskstore.EncodeChecksummed(f.getValue())
 	if err == nil {
-		err = errors.Join(os.MkdirAll(filepath.Dir(f.path), 0o700), renameio.WriteFile(f.path, content, 0o600))
+		err = errors.Join(os.MkdirAll(filepath.Dir(f.path), 0o700), atomicfile.WriteFile(f.path, content, 0o600))
 	}
 	if err != nil {
 		f.logger.Error("cannot save a state file", "file", f.path, "error", err)

@@ -8,8 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
+	"github.com/segrelay/segrelay/internal/atomicfile"
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/credentials"
 )
@@ -80,5 +79,5 @@ func renderAndValidate(path string, cluster *config.Cluster) ([]byte, *config.Cl
 }
 
 func writeAtomically(path string, content []byte) error {
-	return renameio.WriteFile(path, content, 0o644, renameio.WithTempDir(filepath.Dir(path)))
+	return atomicfile.WriteFile(path, content, 0o644)
 }

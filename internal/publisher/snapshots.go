@@ -10,8 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2"
-
+	"github.com/segrelay/segrelay/internal/atomicfile"
 	"github.com/segrelay/segrelay/internal/diskstore"
 	"github.com/segrelay/segrelay/internal/ingest/hlspush"
 	"github.com/segrelay/segrelay/internal/publisher/sequencer"
@@ -112,7 +111,7 @@ func (s snapshotStore) load(stream string, now time.Time) (*sequencer.Sequencer,
 func (s snapshotStore) save(stream string, saved snapshot) error {
 	content, err := diskstore.EncodeChecksummed(saved)
 	if err == nil {
-		err = renameio.WriteFile(s.getPath(stream), content, 0o600, renameio.WithTempDir(s.directory))
+		err = atomicfile.WriteFile(s.getPath(stream), content, 0o600)
 	}
 	if err != nil {
 		return fmt.Errorf("save %s: %w", s.getPath(stream), err)

@@ -49,6 +49,8 @@ func checkTakeover(t *testing.T, pausedNodeName string, renditionCount int, inje
 		})
 	}
 	publisher, active := startPair()
+	// The second pair must not win the first claim.
+	cluster.WaitForMetric(t, timeout, testCluster.GetNode("origin-1"), "segrelay_origin_uploads_total", func(count float64) bool { return count > 0 })
 	testutil.Must(t, testCluster.GetNode(pausedNodeName).Pause()) // A claim must not wait for it.
 	time.Sleep(rand.N(time.Second))                               // The keyframes of the two encoders are not aligned.
 	startPair()

@@ -348,19 +348,71 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [N177: a takeover directly after a socket's backlog replayed the outage](n177-backlog-replayed-at-takeover.md)
 - [N178: a restarted pull of a single-file playlist repeated or omitted segments](n178-single-file-pull-restart.md)
 - [N179: when earlier playlist names returned, their viewers briefly got an older playlist](n179-returning-names-list-old-gaps.md)
-- [N180: a pause gives one of two HLS encoders the other's initialization section](n180-pause-swaps-sections.md)
+- [N180: a pause gave one of two HLS encoders the other's initialization section](n180-pause-swaps-sections.md)
 - [N181: default Shaka Player with parts stalled repeatedly behind a cache](n181-shaka-falls-behind-cached-reloads.md)
 - [N182: viewers of an edge that loses most of its CPU fall over 6 s behind](n182-slow-edge-exceeds-six-seconds.md)
 - [N183: an encoder that returned after one with other names got lower MSNs](n183-returning-encoder-has-lower-msns.md)
 - [N184: the verifying nginx opened a stream whose name differed only in case](n184-open-stream-ignores-case.md)
 - [N185: a cached redirect carried one viewer's CMCD](n185-shared-redirect-has-cmcd.md)
 - [N186: a reload that changed a tier's peer_listen stopped the stream](n186-reloaded-peer-listen.md)
-- [N187: while a listen change waits for a restart, new sessions get the closed port as their backup](n187-closed-backup-after-reload.md)
-- [N188: an edge with room refuses joins of a small stream](n188-reserve-counted-in-other-viewers.md)
-- [N189: with a clock offset between two edges, the session limit ends both sessions, or the newer one](n189-session-limit-with-clock-offset.md)
-- [N190: the default audio rendition stops after a takeover by an encoder without audio](n190-default-audio-stops-after-takeover.md)
-- [N191: a viewer got 410 for the variant that it was playing](n191-stale-variant-refuses-viewer.md)
-- [N192: a redirected viewer gets 410 for the variant that it is playing](n192-redirected-viewer-is-refused.md)
+- [N187: while a listen change waited for a restart, new sessions got the closed port as their backup](n187-closed-backup-after-reload.md)
+- [N188: an edge with room refused joins of a small stream](n188-reserve-counted-in-other-viewers.md)
+- [N189: with a clock offset between two edges, the session limit ended both sessions, or the newer one](n189-session-limit-with-clock-offset.md)
+- [N190: the default audio rendition stopped after a takeover by an encoder without audio](n190-default-audio-stops-after-takeover.md)
+- [N191: a remembered variant refused a viewer, and without it a resumed session took the reserve](n191-stale-variant-refuses-viewer.md)
+- [N192: a redirected viewer got 410 for the variant that it was playing](n192-redirected-viewer-is-refused.md)
+- [N193: a takeover omitted a segment whose date was not later than the writer's](n193-takeover-skips-earlier-dates.md)
+- [N194: a standby with new separate audio replayed its backlog](n194-new-audio-replays-backlog.md)
+- [N195: one segment above the budget cost a rendition its whole reservation](n195-oversized-segment-ends-reservation.md)
+- [N196: ffmpeg could get 410 for its fixed rendition when it arrived at a full edge](n196-fixed-rendition-refused-at-arrival.md)
+- [N197: a restarted HLS encoder was taken for its dead predecessor](n197-restart-taken-for-predecessor.md)
+- [N198: an edge at 1% of its capacity refused joins, because it timed a wait as a download](n198-wait-timed-as-download.md)
+- [N199: the sample nginx waited 60 s for a silent edge](n199-nginx-waits-for-silent-edge.md)
+- [N200: a resumed single-file pull repeated or omitted segments](n200-single-file-pull-resumes-at-wrong-segment.md)
+- [N201: a reloaded peer_listen was unreachable for new processes and commands](n201-pending-peer-listen.md)
+- [N202: long subtitle segments delayed a restart with other names](n202-long-subtitles-delay-restart.md)
+- [N203: a publisher restart before the first segment lost the initialization section](n203-restart-before-first-segment.md)
+- [N204: a standby behind a slow site link took the stream from a healthy writer, if the site had a shield](n204-slow-standby-site-with-a-shield.md)
+- [N205: an earlier EXT-X-ENDLIST ended the next encoder's stream during an outage](n205-earlier-endlist-ends-outage.md)
+- [N206: a variant that returned after shorter segments stayed below its sibling](n206-returning-variant-below-sibling.md)
+- [N207: a change of names within a segment of parts skipped that segment](n207-rename-skips-open-segment.md)
+- [N208: one lost upload moved a full edge's viewers into the reserve for good](n208-gap-moves-viewers-into-the-reserve.md)
+- [N209: one 503 made the sample nginx drop its only healthy edge](n209-nginx-drops-healthy-edge.md)
+- [N210: a lone origin with an empty disk dropped the revocations](n210-empty-origin-drops-revocations.md)
+- [N211: between the two origins' upgrades, the session limit ended both sessions](n211-mixed-origins-end-both-sessions.md)
+- [N213: Ctrl-C made `load` report missing segments](n213-interrupted-load.md)
+- [N214: after `EXT-X-ENDLIST` within a segment, that segment waited for the grace period](n214-end-list-within-segment.md)
+- [N215: `load` blamed the relay for a session that ended in an encoder outage](n215-load-outage-at-session-end.md)
+- [N216: a reloaded part_duration was pending without a report](n216-reloaded-part-duration.md)
+- [N217: a takeover beside a paused origin stalled all viewers of parts](n217-survey-awaits-the-peer.md)
+- [N218: after a change of names, gaps in the only audio ended the earlier viewers](n218-gaps-after-rename-get-410.md)
+- [N219: after a restart with other names, the variants stayed one MSN apart](n219-renamed-variants-one-msn-apart.md)
+- [N220: `status` hid the problems of a disabled node that still ran](n220-disabled-node-problems-hidden.md)
+- [N221: the operator's certificate expired without a warning](n221-operator-certificate-expiry.md)
+- [N222: a next broadcast with longer segments caused a takeover from a healthy writer](n222-longer-segments-cause-takeover.md)
+- [N223: the segrelay player froze after an edge crash in a browser that wrongly reports being offline](n223-player-freezes-when-browser-reports-offline.md)
+- [N224: JavaScript players could not leave a variant whose attributes equal another's](n224-identical-variants-are-merged.md)
+- [N225: a quick restart under another playlist name got no discontinuity](n225-restart-under-another-name.md)
+- [N226: two HLS encoders that started together were taken for one](n226-encoders-that-start-together.md)
+- [N227: a pull that caught up across an encoder restart gave earlier segments the later key](n227-pull-backlog-gets-overwritten-key.md)
+- [N228: a variant that a quick restart added joined the previous run](n228-added-variant-joins-previous-run.md)
+- [N229: a viewer who moved to a late edge got a playlist that ended earlier](n229-late-edge-ends-earlier.md)
+- [N230: a held preload hint got 503 although the viewer's other edge was no better](n230-hint-refused-for-a-dead-backup.md)
+- [N231: an origin that restarted with a new session limit ended a subject's only session](n231-restarted-origin-ends-only-session.md)
+- [N232: a second takeover with a skip omitted the standby's backlog](n232-skip-omits-backlog.md)
+- [N233: a ladder change during an outage with a held socket merged two encoders into one run](n233-ladder-change-in-backlog.md)
+- [N234: an HLS encoder that restarts just before `stream end` resumes the stream](n234-restart-just-before-end.md)
+- [N235: the documented HAProxy passed on an isolated edge's 503](n235-haproxy-passes-503.md)
+- [N236: an edge that was cut off from its parents ended the players without a backup](n236-isolated-edge-ends-players.md)
+- [N238: a second encoder's first upload made the first encoder look restarted](n238-second-encoder-makes-first-look-restarted.md)
+- [N239: after an ended broadcast, the next one waited for the previous writer](n239-ended-writer-keeps-lease.md)
+- [N241: a zone change that only the upper tiers had reloaded refused joins](n241-zones-of-the-upper-tiers.md)
+- [N243: default video.js does not fire `ended` at the end of a broadcast](n243-videojs-never-ends.md)
+- [N244: video.js with parts and separate audio freezes at some edge crashes](n244-videojs-overwrites-its-buffer-at-a-failover.md)
+- [N245: a second HLS encoder with an equal initialization section never took over](n245-equal-section-blocks-takeover.md)
+- [N252: a confirmed revocation was not yet durable](n252-rename-without-directory-sync.md)
+- [N253: add-nodes replaced a symbolic link to the cluster file](n253-symbolic-link-is-replaced.md)
+- [N254: an edge did not recognize its own URL with a default port or capitals](n254-own-host-with-default-port.md)
 - [K1: one MSN named two segments when every holder was unreachable](k1-msn-used-twice.md)
 - [K2: saved segments got 404 after forks and below holes](k2-saved-segments-get-404.md)
 - [K3: a restarted edge listed only nine segments](k3-restarted-edge-lists-nine-segments.md)
@@ -392,7 +444,6 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [Lead: the failover backoff never fell while a stream was loading](lead-backoff-while-loading.md)
 - [Lead: the waits for a grant exceed the lease](lead-copy-wait-exceeds-lease.md)
 - [Lead: a restarted edge trusted the revocations of a cut-off parent](lead-cut-off-parent-claims-complete-revocations.md)
-- [Lead: the player froze for good in Firefox after an edge crash](lead-firefox-reports-offline.md)
 - [Lead: `TestSnapshotsOfTheFirstReleaseAreRestored` was reported to fail now and then](lead-flaky-snapshot-test.md)
 - [Lead: `TestSplitNetworkHealsAboveBothSides` failed now and then](lead-flaky-split-test.md)
 - [Lead: a forced takeover without an encoder was discarded](lead-forced-takeover-is-discarded.md)
@@ -400,10 +451,13 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [Lead: a new writer reused the MSN of a part that only the other origin held](lead-grant-misses-open-parts.md)
 - [Lead: GStreamer aborted once after a gap of 2 s](lead-gstreamer-abort.md)
 - [Lead: inventories with CR line ends or an extra column were refused](lead-inventory-line-ends.md)
+- [Lead: single joins got `503 full` in a cluster with 8 viewers](lead-joins-refused-with-eight-viewers.md)
 - [Lead: an edge accepted `nbf: 1e19`](lead-jwt-date-overflow.md)
+- [Lead: kept-alive uploads fail at SIGTERM although systemd holds the socket](lead-kept-alive-uploads-at-sigterm.md)
 - [Lead: an encoder that pauses for 630 s gets gaps](lead-long-encoder-pause.md)
 - [Lead: parents that hang count more segments sent than their children stored](lead-more-segments-sent-than-stored.md)
 - [Lead: viewers of parts stalled behind the sample nginx](lead-nginx-stalls-viewers-of-parts.md)
+- [Lead: viewers' numbers jumped during a split network](lead-numbers-jump-during-a-split.md)
 - [Lead: the origins restored each other's expired rules](lead-origins-restore-expired-rules.md)
 - [Lead: outdated origin disks](lead-outdated-origin-disks.md)
 - [Lead: the long check of successive broadcasts fails in two ways](lead-overlap-omits-a-segment.md)

@@ -14,4 +14,4 @@ The rest of [N186](n186-reloaded-peer-listen.md).
 
 **Limit.** An address that cannot be bound, such as a wildcard with the present port, stays closed until the restart, with a warning in the log.
 
-**Test.** `TestReloadedPeerListenAnswersBeforeTheRestart` in `internal/node`. The tester's reproduction passes, and so does that of N186.
+**Test.** `TestReloadedPeerListenAnswersBeforeTheRestart` in `internal/node`. The tester's reproduction passes. So do that of N186, and that of N242, another tester's find of the same bug with an edge that restarts.

@@ -15,6 +15,7 @@ import (
 	"github.com/segrelay/segrelay/internal/credentials"
 	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/replication/protocol"
+	"github.com/segrelay/segrelay/internal/status"
 )
 
 // An origin saves its figures every figuresSaveInterval, and copies the other origin's every figuresCopyInterval.
@@ -22,6 +23,9 @@ const figuresSaveInterval, figuresCopyInterval = 10 * time.Second, time.Minute
 
 // figuresRetryInterval replaces figuresCopyInterval until the first complete copy.
 const figuresRetryInterval = time.Second
+
+// For peerDiscoveryTimeout, in which a running origin and its children connect, an origin without figures retries every peerDiscoveryInterval.
+const peerDiscoveryTimeout, peerDiscoveryInterval = time.Second, 100 * time.Millisecond
 
 // recentFiguresAge is the time that a copy covers. After a longer interruption, an origin copies each stream's whole history.
 const recentFiguresAge = 5 * figuresCopyInterval
@@ -33,6 +37,8 @@ type audienceCounter struct {
 	shared     atomic.Pointer[[]audience.SharedSubject]
 	// isFirstCopySaved is true once the result of the first attempt to copy the other origin's figures is on disk.
 	isFirstCopySaved atomic.Bool
+	// isCopyBlocked is true while an origin that started without figures fails to copy them from an origin that runs.
+	isCopyBlocked atomic.Bool
 	// Only the goroutine of copyFromOtherOrigins uses copiedAt, the time of its last success, and expiredAt, that of its last Figures.Expire.
 	copiedAt, expiredAt time.Time
 	// saveMu orders the calls of saveFigures, and guards unsavedSince, which is by stream.
@@ -50,6 +56,7 @@ func (n *Node) startAudienceCounter() *audienceCounter {
 	c := &audienceCounter{node: n, figures: audience.Figures{}, subjects: audience.NewSubjectTable(), reportedAt: map[string]time.Time{}}
 	c.subjects.Limits = &n.audience.Limits
 	c.loadFigures()
+	isEmpty := len(c.figures) == 0
 	c.addReports()
 	n.peers.Handle("GET "+audience.FiguresPath, []credentials.Role{credentials.RoleOperator, credentials.RoleOrigin}, func(writer http.ResponseWriter, request *http.Request) {
 		c.addReports()
@@ -69,26 +76,45 @@ func (n *Node) startAudienceCounter() *audienceCounter {
 	}
 	repeat(audience.TickInterval, func(context.Context) { c.addReports() })
 	repeat(figuresSaveInterval, func(context.Context) { c.saveFigures() })
-	n.runUntilClose(c.runCopies)
+	n.runUntilClose(func(ctx context.Context) { c.runCopies(ctx, isEmpty) })
 	return c
 }
 
 // runCopies saves the first copy at once, because the operator replaces the other origin's disk when this one is ready.
-func (c *audienceCounter) runCopies(ctx context.Context) {
-	for ctx.Err() == nil {
+func (c *audienceCounter) runCopies(ctx context.Context, startedEmpty bool) {
+	for startedAt := time.Now(); ctx.Err() == nil; {
 		wasComplete := !c.copiedAt.IsZero()
 		c.copyFromOtherOrigins(ctx)
 		isComplete := !c.copiedAt.IsZero()
+		if startedEmpty && !isComplete && time.Since(startedAt) < peerDiscoveryTimeout {
+			protocol.Sleep(ctx, peerDiscoveryInterval)
+			continue
+		}
 		if isComplete != wasComplete || !c.isFirstCopySaved.Load() {
 			c.saveFigures()
-			c.isFirstCopySaved.Store(true)
 		}
+		c.isCopyBlocked.Store(startedEmpty && !isComplete && c.isOtherOriginRunning())
+		c.isFirstCopySaved.Store(true)
 		if isComplete {
 			protocol.Sleep(ctx, figuresCopyInterval)
 		} else {
 			protocol.Sleep(ctx, figuresRetryInterval)
 		}
 	}
+}
+
+// isOtherOriginRunning reports whether another enabled origin watches this one, or is the parent of a node that does.
+func (c *audienceCounter) isOtherOriginRunning() bool {
+	others := c.listOtherOrigins()
+	return slices.ContainsFunc(c.node.peers.GetSummaries(true), func(summary peer.Summary) bool {
+		var report status.Report
+		_ = json.Unmarshal(summary.Status, &report) // An unreadable report names no parent.
+		return slices.ContainsFunc(others, func(other config.Node) bool { return other.Name == summary.Name || other.Name == report.Parent })
+	})
+}
+
+func (c *audienceCounter) listOtherOrigins() []config.Node {
+	return slices.DeleteFunc(c.node.cluster.Load().ListEnabledNodes(config.TierOrigin), func(node config.Node) bool { return node.Name == c.node.self.Name })
 }
 
 // isLoadingFigures reports whether an origin has yet to save the other origin's figures.
@@ -161,7 +187,7 @@ func (c *audienceCounter) copyFigures(stream string) audience.Figures {
 
 // copyFromOtherOrigins learns the figures that this origin missed while it was down or cut off.
 func (c *audienceCounter) copyFromOtherOrigins(ctx context.Context) {
-	others := slices.DeleteFunc(c.node.cluster.Load().ListEnabledNodes(config.TierOrigin), func(node config.Node) bool { return node.Name == c.node.self.Name })
+	others := c.listOtherOrigins()
 	client := audience.Client{Bundle: c.node.bundle, Timeout: figuresCopyInterval}
 	mergeFigures := func(figures audience.Figures) {
 		c.mu.Lock()

@@ -231,6 +231,8 @@ func (n *Node) CheckReady() error {
 		return errors.New("loading revocations")
 	case n.isLoadingFigures():
 		return errors.New("copying the audience figures")
+	case n.origin != nil && n.audienceCounter.isCopyBlocked.Load():
+		return errors.New("cannot copy from the other origin, which is running")
 	case n.origin != nil:
 		return n.origin.CheckReady()
 	case !n.upstream.IsWarm():

@@ -106,6 +106,7 @@ func (l *Load) decodeSource(state sourceState) trackSource {
 
 // sendHandoff passes v to the Load of v.pending, with its times on the encoder's clock. v must not be used afterwards.
 func (v *viewer) sendHandoff() {
+	v.history.resolveDeferredSegment(nil, 0)
 	var levels []levelState
 	for _, current := range v.levels {
 		encoded := levelState{Bandwidth: current.bandwidth}

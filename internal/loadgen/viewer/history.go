@@ -23,6 +23,7 @@ type history struct {
 	stallTime time.Time
 	// failureTime and failoverTime are the times of the last failed request and of the last failover.
 	failureTime, failoverTime time.Time
+	deferred                  *deferredSegment
 }
 
 func (h *history) hasStarted() bool { return h.segmentCount > 0 }
@@ -121,6 +122,9 @@ func (h *history) isBlocking() bool { return h.viewer.video.canBlock && !h.viewe
 
 // recordSegment records the arrival at now of the segment that t lists with msn. verified is nil for a gap.
 func (h *history) recordSegment(t *track, msn int64, listed *entry, verified *verifiedSegment, now time.Time) {
+	if t == &h.viewer.video {
+		h.resolveDeferredSegment(verified, listed.duration)
+	}
 	t.continuous = t.continuous && !listed.discontinuity
 	if verified != nil && verified.synthetic {
 		if t.previous != nil && t.previous.Instance != verified.info.Instance && t == &h.viewer.video {
@@ -199,12 +203,21 @@ func (h *history) recordDelay(msn int64, listed *entry, verified *verifiedSegmen
 		return
 	}
 	sample.Delay = now.Sub(sample.UploadStart)
-	v.recorder.AddDelay(v.edge, sample)
-	v.reportIncident(report.IncidentDelay, report.Interval{Start: sample.UploadStart, End: now})
-	v.editSession(func(session *report.Session) { session.MaxDelay = max(session.MaxDelay, sample.Delay) })
 	if sample.Blocking && verified.synthetic && !sample.UsesParts && msn >= v.video.firstNewMSN {
 		v.recorder.AddListingDelay(v.edge, sample.UploadStart, v.video.loadTime)
 	}
+	if h.mayHaveStayedOpen(listed, verified, sample.Delay) {
+		h.deferred = &deferredSegment{msn: msn, instance: verified.info.Instance, sample: sample}
+	} else {
+		h.addDelaySample(msn, sample)
+	}
+}
+
+func (h *history) addDelaySample(msn int64, sample report.DelaySample) {
+	v := h.viewer
+	v.recorder.AddDelay(v.edge, sample)
+	v.reportIncident(report.IncidentDelay, report.Interval{Start: sample.UploadStart, End: sample.UploadStart.Add(sample.Delay)})
+	v.editSession(func(session *report.Session) { session.MaxDelay = max(session.MaxDelay, sample.Delay) })
 	if limit := v.getMaxDelay(); sample.Delay > limit {
 		h.addViolation(report.BoundedDelay, "MSN %d arrived after %s, limit %v", msn, report.FormatDelay(sample.Delay), limit)
 	}
@@ -267,6 +280,10 @@ func (h *history) checkOrder(t *track, msn int64, listed *entry, info *encoder.S
 
 // recordStall records a buffer that was empty during stall.
 func (h *history) recordStall(stall report.Interval) {
+	if h.deferred != nil {
+		h.deferred.stalls = append(h.deferred.stalls, stall)
+		return
+	}
 	if h.hasSlowLink() {
 		h.addCounters(report.Counters{SlowViewerStalls: 1})
 		return
@@ -308,6 +325,7 @@ func (h *history) recordStall(stall report.Interval) {
 // stream ended. Whatever it still lacks counts as infinitely late.
 func (h *history) recordEnd(endTime time.Time) {
 	v := h.viewer
+	h.resolveDeferredSegment(nil, 0)
 	v.editSession(func(session *report.Session) { session.EndTime = cmp.Or(endTime, time.Now()) })
 	if !h.hasStarted() {
 		h.addCounters(report.Counters{NeverStarted: 1})

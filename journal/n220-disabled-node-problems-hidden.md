@@ -1,4 +1,4 @@
-# N220: `status` hid the problems of a disabled node that still ran
+# N220: `status` hid the problems of a disabled edge that still ran
 
 **Found by** an independent tester, which is a model.
 
@@ -6,8 +6,9 @@
 
 **Cause.** `findProblems` skipped every disabled node.
 
-**Fix.** A disabled node that reports and is not draining has the problems of any other node, except `refusing joins`. Its health stays `disabled`.
+**Fix.** A disabled edge that reports and is not draining has the problems of any other node, except `refusing joins`. Its health stays `disabled`.
+A first version covered all tiers. It warned of a disabled regional that was on a fallback, whose children leave it anyway, and so failed a test in `test/operations`.
 
-**Cost.** `status --check` fails for a critical problem of such a node until it is stopped.
+**Cost.** `status --check` fails for a critical problem of such an edge until it is stopped.
 
 **Test.** `TestRunningDisabledEdgeReportsItsProblems` in `internal/status`. The tester's reproduction passes.

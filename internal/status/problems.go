@@ -106,9 +106,9 @@ func (t *Tree) checkOperatorCertificate(expiry time.Time) {
 }
 
 func (n Node) listConditions(expectedDigest, commonGenerations, commonVersion string) []condition {
-	// A disabled node is expected to stop, but serves its viewers until then.
+	// A disabled node is expected to stop, but an edge serves its viewers until then.
 	isEnabled := n.Health != HealthDisabled
-	if !isEnabled && (!n.Reporting || n.Draining) {
+	if !isEnabled && (n.Tier != config.TierEdge || !n.Reporting || n.Draining) {
 		return nil
 	} else if !n.Reporting {
 		return []condition{{HealthCritical, "not reporting"}}

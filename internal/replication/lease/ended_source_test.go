@@ -17,3 +17,17 @@ func TestNextBroadcastDoesNotWaitForAWriterThatHasEnded(t *testing.T) {
 		}
 	}
 }
+
+func TestNextBroadcastHasItsOwnPeriod(t *testing.T) {
+	var writer Lease
+	now := startTime
+	for number := range uint64(10) {
+		now = now.Add(6 * time.Second)
+		writer.Renew(Segment{Rendition: "video", Number: number, Duration: 6 * time.Second, TargetDuration: 6 * time.Second}, nil, now)
+	}
+	writer.Renew(Segment{Rendition: "video", Number: 10, IsEnd: true, TargetDuration: 6 * time.Second}, nil, now)
+	writer.Renew(Segment{Rendition: "video", Number: 11, Duration: time.Second, TargetDuration: time.Second}, nil, now)
+	if actual := writer.GetSilenceTimeout(); actual != silencePeriods*time.Second {
+		t.Errorf("expected a silence timeout of %d segments of 1s, got %v", silencePeriods, actual)
+	}
+}

@@ -145,6 +145,9 @@ func (l *Lease) Renew(added Segment, required []string, now time.Time) {
 	if rendition == nil {
 		return
 	}
+	if rendition.hasEnded && added.Duration > 0 && added.Number+1 >= rendition.nextNumber {
+		*rendition = meter{period: max(added.TargetDuration, minPeriod), updatedAt: now} // The next broadcast may have other durations.
+	}
 	if rendition.isLastGap, rendition.filledAt = added.Duration == 0, (time.Time{}); added.IsFiller {
 		rendition.filledAt = now
 	}
@@ -187,7 +190,7 @@ func (l *Lease) ObserveNumber(renditionName string, number uint64, now time.Time
 	if rendition.nextNumber == 0 {
 		count = 1
 	}
-	if rendition.nextNumber, rendition.hasEnded = number+1, false; rendition.isLastGap {
+	if rendition.nextNumber = number + 1; rendition.isLastGap {
 		if !rendition.filledAt.IsZero() {
 			rendition.filledAt = now
 		}

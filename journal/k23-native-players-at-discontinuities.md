@@ -2,22 +2,34 @@
 
 **Found by** the project's own player tests.
 
-## GStreamer with fMP4: open
+## GStreamer with fMP4: bounded, still open
 
-It freezes when a pushing encoder restarts its timestamps: 14.9 s of 16 s. The test also requires that it resumes.
+It froze for as long as the timestamps jumped when a pushing encoder restarted them: 14.9 s of 16 s in the test, and so for hours after a long run. The test also requires that it resumes.
 ffmpeg with separate audio froze for at most 2.4 s at a restart with MPEG-TS or fMP4, and resumed after an outage of 30 s. `TestPlayersContinueAfterEncoderInterruption` now includes it in those cases (long mode).
 With default options, transcoding or copying, it froze for at most 2.2 s in one run. Why it [once froze for 15 s](reload-timeout.md) was not examined.
 
-**Cause,** in a revision of `hlsdemux2` and `adaptivedemux2` whose version was not compared with the tested 1.22.0. `gst_hlsdemux_handle_internal_time` computes a new `presentation_offset` at the discontinuity. Only
-`gst_adaptive_demux2_stream_prepare_segment` applies it, and `compute_segment` asks for that only when a stream starts or restarts. The frames keep the old offset.
+**Cause,** in the source of the tested 1.22.0. `gst_hlsdemux_handle_internal_time` computes a new `presentation_offset` at the discontinuity. Only `gst_adaptive_demux2_stream_prepare_segment` applies it, and
+`compute_segment` asks for that only when a stream is prepared, selected or restarted. The only restart that a server can cause is the seek after the player has lost its position in the playlist.
 
-| Answer | Result |
+These answers came from a scripted server, with 1 s segments and a jump of 20 s, in one run each:
+
+| Answer | Freeze |
 |---|---|
-| A playlist that shares no entry with the previous one, so that the player loses its position and restarts | It [froze](n18-viewers-of-a-stopped-rendition.md) on such a playlist after a change of names |
-| An error, or `EXT-X-ENDLIST` | It ends |
-| Shifted timestamps, or an edit list in the initialization section | Those are not the bytes that the origin accepted |
+| The ordinary playlist | 19.9 s |
+| Only the entries from the discontinuity on, at consecutive MSNs or dates | 18.9 to 19.1 s |
+| A playlist that skips a segment or MSNs, with one or two entries | Until the end of the run |
+| A playlist that skips a segment, with three or four entries | 3.5 s |
 
-**Test.** `TestGStreamerContinuesWhenPushedTimestampsRestart` in `test/players`, expected to fail.
+An error or `EXT-X-ENDLIST` ends playback, and shifted timestamps are not the bytes that the origin accepted.
+
+**Fix.** GStreamer's playlist stops before a jump of over seven segment durations until four segments follow it, and then begins with the second of them. With ffmpeg restarting, the freeze is 6.9 to 7.5 s, also with
+separate audio, and 5.8 to 6.8 s beyond an outage of 30 s.
+
+**Still open.** That is above the promised 6 s. The player needs three entries after the skipped one, so no playlist can come earlier. Encrypted segments hide their timestamps, and still freeze it.
+
+**Cost.** GStreamer misses the segment after such a jump. An edge parses two segments for each discontinuity when it renders that player's playlist.
+
+**Test.** `TestGStreamerContinuesWhenPushedTimestampsRestart` in `test/players` requires a freeze of at most 12 s, and is expected to fail at 6 s. `TestGStreamerSkipsOneSegmentOnlyAtAJumpOfTimestamps` is in `internal/delivery`.
 
 ## Chromium's player: fixed
 

@@ -127,7 +127,13 @@ func (h *Handler) prepareForms(window *cache.Window, parts playlist.PartOptions)
 }
 
 func (h *Handler) renderForm(window *cache.Window, parts playlist.PartOptions, form int) playlistForm {
-	body := playlist.RenderMedia(window.Segments, playlist.MediaOptions{
+	segments := window.Segments
+	if form&formGStreamer != 0 {
+		if segments = avoidTimestampJumps(segments, window.Ended); segments[len(segments)-1] != window.Segments[len(window.Segments)-1] {
+			parts = playlist.PartOptions{} // They follow the omitted segments.
+		}
+	}
+	body := playlist.RenderMedia(segments, playlist.MediaOptions{
 		Parts: parts, Ended: window.Ended, Delta: form&formDelta != 0, OmitsDates: form&formUndated != 0,
 		HasExactDurations: form&formGStreamer != 0, WrapsMSNs: form&formGStreamer != 0,
 	})

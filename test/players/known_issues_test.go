@@ -65,6 +65,7 @@ func TestGStreamerContinuesWhenPushedTimestampsRestart(t *testing.T) {
 	live.stopEncoder(syscall.SIGKILL)
 	live.startEncoder(t)
 	time.Sleep(recoveryDuration + steadyDuration)
-	testutil.ExpectFailure(t, "K23", viewers[0].checkPlayback(stopTime, time.Now(), promisedDelay))
-	waitUntilPlaying(t, viewers) // The freeze ends when the timestamps pass their old value.
+	testutil.ExpectIntermittentFailure(t, "K23", viewers[0].checkPlayback(stopTime, time.Now(), promisedDelay))
+	requirePlayback(t, viewers[0], stopTime, 2*promisedDelay) // The timestamps went back by 15 s.
+	waitUntilPlaying(t, viewers)
 }

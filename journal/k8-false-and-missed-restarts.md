@@ -36,3 +36,4 @@ With ffmpeg behind nginx, four restarts of a single-file origin gave three disco
 
 **Tests.** `TestOvertakenFirstUploadsAreNotARestart`, `TestDelayedAndRepeatedPartsAreNotARestart`, `TestRestartThatContinuesThePlaylistGetsADiscontinuity` and `TestPlaylistWithOneEntryGetsNoDiscontinuity` in `internal/ingest/hlspush`;
 `TestPullTellsRestartsFromOldCopies` in `internal/ingest/hlspull`.
+The two cases that no rule can decide are the expected failures `TestTwoProcessesWithOneSegmentEachGetADiscontinuity` and `TestPullFollowsAnUnseenRestartThatRepeatsItsBytes` in those packages.

@@ -6,8 +6,8 @@
 
 **Cause.** Once one rendition had shown a restart, any changed body in another's playlist counted as a restart too. The second encoder's first body has the name of an entry that the first still lists.
 
-**Fix.** A playlist that advances counts as restarted only if most of its known entries were uploaded again.
+**Fix.** A playlist that advances counts as restarted only if most of its known entries were uploaded again. The same seed then lost a segment that the fix of N180 was holding when the second encoder appeared. Such a segment is now published.
 
 **Cost.** None found.
 
-**Test.** `TestSecondEncoderThatUploadsAtTheSameTimesCostsTheFirstNoSegment` in `internal/ingest/hlspush`. All 300 schedules pass.
+**Test.** `TestSecondEncoderThatUploadsAtTheSameTimesCostsTheFirstNoSegment` and `TestSegmentThatIsHeldWhenTheEncoderRestartsIsPublished` in `internal/ingest/hlspush`. All 300 schedules pass.

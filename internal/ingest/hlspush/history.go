@@ -41,6 +41,8 @@ type entry struct {
 	// an upload that would show the body to be another's.
 	resourceError error
 	isSettling    bool
+	// wasHeld is true if its listing was part of a tie.
+	wasHeld bool
 	// waitingBody is its body while resourceError is set.
 	waitingBody *file
 	// outage is set by repairOutageSegment.

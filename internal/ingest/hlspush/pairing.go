@@ -72,6 +72,9 @@ func (a *Adapter) pairEntry(owner *source, current *history, pending *entry, now
 func (a *Adapter) pairSupersededEntries(owner *source, now time.Time) {
 	for _, closed := range owner.histories[:len(owner.histories)-1] {
 		for _, pending := range closed.listEntriesBefore(closed.getLastNumber() + 1) {
+			if pending.state == statePending && pending.wasHeld && pending.waitingBody == nil && !pending.isGap {
+				a.pairHeldEntry(owner, closed, pending, now)
+			}
 			if pending.state != statePending || !errors.Is(pending.resourceError, errReplaced) || pending.awaitedKeys != nil {
 				continue
 			}
@@ -80,6 +83,13 @@ func (a *Adapter) pairSupersededEntries(owner *source, now time.Time) {
 				a.pairBody(owner, closed, pending, body, now)
 			}
 		}
+	}
+}
+
+// pairHeldEntry pairs pending, which the start of another process has released from a tie, with the body that came with its listing.
+func (a *Adapter) pairHeldEntry(owner *source, closed *history, pending *entry, now time.Time) {
+	if body := a.findBody(closed, pending, now); body != nil && body.replacedAt.IsZero() && body.startedAt.Sub(pending.listedAt) < settleDelay {
+		a.pairBody(owner, closed, pending, body, now)
 	}
 }
 

@@ -150,3 +150,16 @@ func TestSecondEncoderWithAnEqualSectionTakesOver(t *testing.T) {
 		t.Errorf("expected the second encoder's segments after the first has stopped, got %s and %q", actual, f.problems)
 	}
 }
+
+func TestSegmentThatIsHeldWhenTheEncoderRestartsIsPublished(t *testing.T) {
+	f := newFixture(t)
+	f.startProtectedEncoder("w", 0).run(3)
+	second := f.startProtectedEncoder("x", 0)
+	second.run(3)
+	f.advance(time.Second)
+	second.putRound() // It is held, because the first process may have sent it.
+	f.startProtectedEncoder("y", 0).putRound()
+	f.advance(time.Second)
+	f.expect("w%0 w%1 w%2 | x%0 x%1 x%2 x%3 | y%0", "a", "b")
+	f.expectMatchingResources()
+}

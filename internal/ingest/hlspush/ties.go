@@ -284,6 +284,7 @@ func (s *source) releaseTie(files *fileStore) {
 			s.resumeProcess(t.rival, held, files)
 		} else {
 			s.getHistory().merge(held)
+			s.getHistory().getLastEntry().wasHeld = true
 		}
 	}
 }

@@ -16,8 +16,7 @@
 **Failed attempt.** A relay first restarted six segments before its parent's head, as it does within one epoch. Each tier then subtracted six again, and viewers still repeated 11 s.
 
 A relay then took only its parent's newest record, which brought [N5](n5-delayed-takeover-omits-media.md) back: after a takeover that skips numbers, it passed over the two segments with which the standby
-caught up, in every run of that reproduction. It now takes as many records as it has waited for, up to 6 s or six records. That is one after a split, in which it kept receiving. The outages with relays in the site,
-below, were not repeated after this change.
+caught up, in every run of that reproduction. It now takes as many records as it has waited for, up to 6 s or six records. That is one after a split, in which it kept receiving. That change caused [N247](n247-tiers-subtract-the-stall.md).
 
 **Cost.** After such a jump, playlists start with one segment. If the writer and an origin fail while every relay hangs, their last MSNs can be used again.
 

@@ -169,8 +169,7 @@ func (u *Upstream) planLiveEdge(ctx context.Context, followed *rendition, now ti
 		if !isStarting {
 			target := max(atParent.First, subtractSaturating(atParent.Last+1, cache.MinListedSegments), next)
 			if atParent.Epoch.Compare(followed.getHead().Epoch) > 0 {
-				missedCount := countMissedRecords(now.Sub(followed.awaitedSince), cmp.Or(atParent.RecordDuration, time.Second))
-				target = max(atParent.First, subtractSaturating(atParent.Last+1, missedCount), next)
+				target = max(findLaterEpochStart(atParent, now.Sub(followed.awaitedSince)), next)
 			}
 			if followed.cachedRendition.Get(target) == nil {
 				u.startFetch(ctx, followed, target, 1, purposeStart, now)
@@ -186,6 +185,13 @@ func (u *Upstream) planLiveEdge(ctx context.Context, followed *rendition, now ti
 		// The span ends well before the record at which a node that falls a window behind starts again.
 		u.startFetch(ctx, followed, next, max(listedCount/2, 1), purposeLive, now)
 	}
+}
+
+// findLaterEpochStart returns the MSN at which a node that has had no record for stallDuration joins its parent's later epoch. It counts
+// back from the newest known record, because the parent's head may be its own result, and each tier would subtract the stall again.
+func findLaterEpochStart(atParent peer.Range, stallDuration time.Duration) uint64 {
+	missedCount := countMissedRecords(stallDuration, cmp.Or(atParent.RecordDuration, time.Second))
+	return min(max(atParent.First, subtractSaturating(atParent.Newest+1, missedCount)), atParent.Last)
 }
 
 // countMissedRecords returns how many of a later epoch's newest records a node needs that has had none for stallDuration. After a takeover

@@ -24,5 +24,7 @@ The leading variants get gaps for the numbers that only a trailing one supplies.
 
 **What remains, by necessity.** A hole in a playlist needs a gap or a discontinuity. The discontinuity therefore stays at the hole in trailing audio, where players stall at a gap, and where the hole's durations are unknown
 or it exceeds ten segments. A trailing rendition with parts keeps it too, because a node may have closed its own copy of the head.
+The other renditions have already published the media at that position, so they cannot follow. Dropping the trailing media up to their discontinuity would lose it.
 
 **Tests.** `TestBackloggedPlaylistsKeepTheDatesAlignedAfterALongOutage`, `TestSubtitlesAfterALostBatchShareTheDiscontinuityOfARestart` and `TestTrailingRenditionSharesTheDiscontinuityOfARestart`, in `internal/ingest/hlspush`.
+`TestTrailingAudioWithAHoleSharesTheDiscontinuityOfARestart` is the expected failure for the rest.

@@ -54,7 +54,11 @@ func (s *Sequencer) prepareTakeover(previous *segment.Record, grant Grant, now t
 	}
 	run, start := locateArrivalTime(leading, shownUntil)
 	if shownUntil.Equal(lastVideoAt) {
-		lateness := s.measureWriterLateness(s.findLastHead(previous.Epoch, leadingType), grant, leading, run, start)
+		head := s.findLastHead(previous.Epoch, leadingType)
+		if len(grant.Arrivals[head.Rendition]) > 0 { // Only those show whether the writer was late too.
+			start += measureOwnLateness(leading, run, start, shownUntil)
+		}
+		lateness := s.measureWriterLateness(head, grant, leading, run, start)
 		start, lastVideoAt, shownUntil = start-lateness, lastVideoAt.Add(-lateness), shownUntil.Add(-lateness)
 	}
 	run.publishedSubtitleEnd = s.locateSubtitleEnd(previous.Epoch, leading, run, start, shownUntil.Sub(lastVideoAt))

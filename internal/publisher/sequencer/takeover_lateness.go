@@ -28,6 +28,22 @@ func (s *Sequencer) measureWriterLateness(head *segment.Record, grant Grant, lea
 	return 0
 }
 
+// measureOwnLateness returns how far the encoder of run was beyond start, which had arrived at arrivalTime, if this publisher was briefly late.
+// Punctual media before and after that time must both show it. Either alone may be a pause of the source, or a burst beyond real time.
+func measureOwnLateness(leading []*queuedMedia, run *Run, start time.Duration, arrivalTime time.Time) time.Duration {
+	byEarlier, byLater := start, start
+	for _, queued := range leading {
+		switch delay := queued.IngestedAt.Sub(arrivalTime); {
+		case queued.Run != run:
+		case delay < 0:
+			byEarlier = max(byEarlier, queued.getEnd()-delay)
+		default:
+			byLater = max(byLater, queued.getEnd()-delay)
+		}
+	}
+	return max(min(byEarlier, byLater)-start-maxTakeoverHole, 0)
+}
+
 // measureSiblingLead returns how far beyond head its writer has shown the event in another track of the same type.
 func (s *Sequencer) measureSiblingLead(head *segment.Record) (lead time.Duration) {
 	owner := s.tracks[head.Rendition]

@@ -18,8 +18,9 @@ type pendingGrant struct {
 	latest     *replication.ClaimResponse
 	// silentSince is the latest Grant.SilentSince among the grants.
 	silentSince time.Time
-	// heads holds each rendition's newest head among the grants.
-	heads map[string]segment.Record
+	// heads holds each rendition's newest head among the grants, and arrivals those of the grant that had it.
+	heads    map[string]segment.Record
+	arrivals map[string][]replication.Arrival
 	// openSegments holds those of all the grants.
 	openSegments []abandonedSegment
 	// skipped and isWriterUnreachable combine those of the grants, whose origins grantors holds.
@@ -30,7 +31,7 @@ type pendingGrant struct {
 
 func (w *Writer) addGrant(grantor *originView, epoch segment.Epoch, response *replication.ClaimResponse, now time.Time) {
 	if w.pending.epoch != epoch {
-		w.pending = pendingGrant{epoch: epoch, receivedAt: now, heads: map[string]segment.Record{}, grantors: map[*originView]bool{}}
+		w.pending = pendingGrant{epoch: epoch, receivedAt: now, heads: map[string]segment.Record{}, arrivals: map[string][]replication.Arrival{}, grantors: map[*originView]bool{}}
 	}
 	w.pending.latest = response
 	for name, msn := range response.PublishedMSNs {
@@ -55,7 +56,7 @@ func (w *Writer) addGrant(grantor *originView, epoch segment.Epoch, response *re
 	}
 	for name, head := range response.Heads {
 		if isNewer(head.Epoch, head.MSN, w.pending.heads[name]) {
-			w.pending.heads[name] = head
+			w.pending.heads[name], w.pending.arrivals[name] = head, response.Arrivals[name]
 		}
 	}
 }
@@ -124,7 +125,7 @@ func (w *Writer) hasNewerRecord(inventory replication.Inventory) bool {
 
 func (w *Writer) acceptGrant(granted pendingGrant, now time.Time) {
 	response := granted.latest
-	w.clockOffsets, w.arrivals = response.ClockOffsets, response.Arrivals
+	w.clockOffsets, w.arrivals = response.ClockOffsets, granted.arrivals
 	w.heads, w.spooledSources, w.silentSince = granted.heads, map[string][]segment.Source{}, granted.silentSince
 	w.grantedHeads = maps.Clone(granted.heads)
 	// An epoch above the spool's continued from the origins' heads in every rendition, even if it delivered only some.

@@ -1,0 +1,22 @@
+# N248: under load, a takeover repeated more than a segment, or omitted media
+
+**Found by** an independent tester (a model) as a lead, and then reproduced with real processes.
+
+**Symptom.** Both publishers and origins were paused at random for up to 1.4 s at a time, and the writer was killed. With pushed parts and 1 s segments, 10 of 54 takeovers repeated 1.1 to 1.4 s. On saturated cores, some omitted up to 0.7 s.
+
+**Cause of the repetition.** The standby continues at the media that had reached it when the writer's last part arrived. It [corrected](n96-late-encoder.md) that for a late writer, but not for its own lateness.
+
+**Fix.** If its own media was punctual before and after that moment, the standby uses that timeline, less 0.1 s. One side alone would take a pause of the source, or a burst, for lateness.
+The writer's arrival times now come from the origin that has its newest segment, and not from the last grant, which may lack them. Of about 200 further takeovers, one repeated more than 1.1 s.
+
+**Cost.** The two kinds of lateness can no longer cancel each other by chance. Three of those takeovers omitted 0.12, 0.39 and 0.48 s. The first is within the tolerance for jitter, and the others were not traced.
+
+**Still open.**
+
+| Case | Why |
+|---|---|
+| The standby has not yet read uploads that the writer has published. It repeated 1.9 s | Their durations are unknown at the grant. Dropping them by an extrapolated time was not tried, for lack of time |
+| The writer was late throughout the standby's backlog, which was at most 4 s long in the traced omissions. Those were up to 1.8 s, on saturated cores and with the fix | Earlier arrivals of the writer do not tell its own lateness from a pause of the common source. Assuming lateness would repeat every such pause. That was not tried |
+
+**Tests.** `TestTakeoverContinuesAfterTheLastMediaOfALateEncoder`, and the expected failures `TestTakeoverRepeatsNoUploadThatTheStandbyHadYetToRead` and `TestTakeoverOmitsNothingOfAWriterThatWasLateThroughoutTheBacklog`,
+in `internal/publisher/sequencer`; `TestGrantHasTheArrivalsOfTheOriginWithTheNewestHead` in `internal/replication/writer`.

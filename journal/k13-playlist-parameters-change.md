@@ -15,7 +15,13 @@ adds 0.6 s to every single rendition, and the shorter freezes players at switche
 For a segment that exceeds the target, a playlist can only raise the target, state a shorter `EXTINF`, list an invalid one, omit the segment, or end. Omitting loses accepted media, and ending stops every player.
 The first three were [measured](encoder-outage.md#a-segment-longer-than-the-target-duration), which chose the present answer. Only a first target of 2 minutes, the limit on segments, always holds, and players would then be 6 minutes behind.
 
-**Still open, and not built:** the hold-back behind a CDN. Its viewers share one playlist, so it is constant only if every single rendition has the longer value from the start. That is 0.6 s more with keyframes every second,
-for every such stream, to avoid one rise in those that gain a variant. It also needs a new field in the records, because edges apply the present one to single variants too.
+**Still open: the hold-back on another edge, and behind a CDN.** The server must know how many variants the viewer joined, or give everyone one value.
+
+| Option | Result |
+|---|---|
+| The longer value for every stream from its start | Not built. It breaks the [documented latency](../docs/low-latency.md#measured) of a single rendition: with that hold-back, Shaka Player and hls.js have 1.3 to 1.6 s instead of 0.7 to 0.9 s |
+| The shorter value for good, once a stream has begun with one variant | Not built. Viewers who join later [freeze at switches](part-hold-back.md#a-ladder-on-loopback) |
+| A flag in the session token | Tried. An edge of ea79850 answered 403 to such a session, so every viewer of a single variant would lose the failover during an upgrade. It needs one release that accepts the flag before one that sets it, and a CDN's viewers have no token |
+| A query parameter in the playlist URIs of a single variant | Not tried. It would cover both cases, but changes the URIs of every such stream, which needs the whole player matrix and the sample caches to be run again |
 
 **Tests.** `TestSessionKeepsItsPartHoldBackWhenASecondVariantAppears` and the expected failure `TestSessionKeepsItsPartHoldBackOnAnotherEdge` in `internal/delivery`, and the expected failure `TestTargetDurationIsConstantThroughABroadcast` in `internal/publisher/sequencer`.

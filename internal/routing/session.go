@@ -100,7 +100,8 @@ func (r *Router) forwardTo(session Session, isPlaying bool, now time.Time, filte
 	s := r.current.Load()
 	for _, filter := range filters {
 		target := r.chooseSessionTarget(s, session, session.Via, isPlaying, filter)
-		if isPlaying && target == nil && session.Via != nil { // Via describes how the session once came here. Those edges may have room again.
+		// Via may describe how the session once came here, and those edges may have room again. After a forward delay, their reports show that.
+		if target == nil && session.Via != nil && (isPlaying || session.Via.GetForwardDelay() > 0) {
 			target = r.chooseSessionTarget(s, session, nil, isPlaying, filter)
 		}
 		if target != nil && (isPlaying || !session.Via.IsFinal()) {

@@ -1,9 +1,10 @@
-# Lead: the long check of successive broadcasts fails in two ways
+# Lead: the long check of successive broadcasts failed in two ways
 
-**Found by** `TestPromisesHoldOverRandomBroadcasts`. Seeds 1 to 4 each failed in their third to fifth broadcast. No fix has been tried, and the check stays as it is.
+**Found by** `TestPromisesHoldOverRandomBroadcasts`. Seeds 1 to 4 each failed in their third to fifth broadcast.
 
-**Seeds 2 to 4.** A second HLS encoder pushed to the writer for 3 to 4 s under the same names. One of the first encoder's segments was withheld because its initialization section had been replaced,
-although the standby held it. In the run whose logs were read, `problems` named the segment. The [manual](../docs/encoders.md) gives that cost, and the check demands more.
+**Seeds 2 to 4.** A second HLS encoder pushed to the writer for 3 to 4 s under the same names, and one of the first encoder's segments was omitted. It had been waiting to see who had replaced its initialization section,
+and is now published ([N180](n180-pause-swaps-sections.md)). Seed 4 had two further causes ([N238](n238-second-encoder-makes-first-look-restarted.md)).
 
-**Seed 1.** With 6 s segments, after a takeover in the previous broadcast, the next one's first segment was published 6 s after the first upload. A join 2 s after that upload got the ended broadcast.
-The encoder of the previous writer starts one segment after the other, which may explain it. It was not traced.
+**Seed 1.** With 6 s segments, the next broadcast's first segment was 6 s late, and a takeover in the one after it too. Both came from the previous broadcast's lease ([N239](n239-ended-writer-keeps-lease.md)).
+
+**Result,** with five broadcasts each. Seeds 2 and 3 passed.

@@ -17,7 +17,7 @@ Segments that were waiting to see who had replaced their section are now publish
 **Failed attempts,** all found by seeded schedules. Holding every playlist during such a tie gave one process's stale playlists to the other. Merging ambiguous playlists moved the wrong process's clock.
 Taking a playlist that only adds a part as a possible restart gave it to the other process.
 
-**Cost.** After a crash and a restart with other files, up to three segments wait 0.2 s each when the new numbers pass the old ones. Two encoders that stay at the same number publish nothing until the operator stops them.
+**Cost.** After a crash and a restart with other files, up to three segments wait 0.2 s each when the new numbers pass the old ones. Two encoders with different files that stay at the same number publish nothing while both run (N255).
 
 **Limits.** If the running encoder dies within the same second in which a paused one resumes at its number, their uploads can still be confused.
 

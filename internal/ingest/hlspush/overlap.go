@@ -41,8 +41,11 @@ type process struct {
 	startedAt      time.Time
 	isContinuation bool
 	// mayBeStandby is true if it may be the encoder of the restored Snapshot.Standby.
-	mayBeStandby bool
-	clock        encoderClock
+	mayBeStandby   bool
+	clock          encoderClock
+	fragmentOffset fragmentOffset
+	// hasAmbiguousFiles is true if another process may have sent its resources.
+	hasAmbiguousFiles bool
 }
 
 // dateRun gives started the age of p, so that an operator's end applies to p however often it returns.
@@ -221,7 +224,7 @@ func (a *Adapter) chooseResourceVersion(kind string, current *history, pending *
 	case !isKnown && stored.selected != nil && current.process.first.startedAt.Sub(stored.completedAt) > current.getReplacementTimeout(kindSection):
 		return stored.selected, nil // The process has sent no file, and stored is that of a rejected one.
 	case !isKnown && a.mayBeSimultaneous(current, stored):
-		return nil, fmt.Errorf("its %s %s was uploaded twice within one segment, perhaps by two encoders", kind, stored.path)
+		return nil, fmt.Errorf("its %s %s was uploaded twice within one segment, perhaps by two encoders; stop both and start one", kind, stored.path)
 	case !isKnown:
 		if current.process.hasReturned && kind == kindSection && a.isUsedByOverlappingProcess(current, stored) && !a.isSentByBothProcesses(current, stored) {
 			return nil, fmt.Errorf("another encoder has replaced its %s %s; restart the encoder or have it resend the file", kind, stored.path)
@@ -238,16 +241,25 @@ func (a *Adapter) chooseResourceVersion(kind string, current *history, pending *
 // mayBeSimultaneous reports whether stored has replaced an unused file so quickly that either may be that of the process of
 // current. That ends when the process has listed a second segment, and no other process has appeared.
 func (a *Adapter) mayBeSimultaneous(current *history, stored *file) bool {
-	if stored.completedAt.Sub(stored.replacedAt) > current.getLastEntry().duration {
-		return false
+	duration := current.getLastEntry().duration
+	isReplacement := func(later *file) bool { return later.completedAt.Sub(later.replacedAt) <= duration }
+	if !isReplacement(stored) || current.process.first.startedAt.Sub(stored.completedAt) > duration+maxStartDelay {
+		return current.process.hasAmbiguousFiles || stored.isAmbiguous // A later process may still replace it.
 	}
-	for _, other := range a.files.files {
-		if !other.isResource && other.order > stored.order && other.completedAt.Sub(other.replacedAt) < current.getLastEntry().duration {
-			stored.isAmbiguous = true // Two bodies have followed the two files.
+	for _, owner := range a.sources {
+		for _, other := range slices.Concat(owner.superseded, owner.histories) {
+			first := other.firstListing
+			isRival := other.hasOverlapped(current)
+			if owner.path != current.path {
+				isRival = slices.Contains(first.entries[0].initPaths, stored.path) && other.startedAt.Sub(current.process.first.startedAt).Abs() <= 2*duration
+			}
+			hasTwoBodies := other.process == current.process && slices.ContainsFunc(first.listNewestBodies(&a.files), isReplacement)
+			current.process.hasAmbiguousFiles = current.process.hasAmbiguousFiles || isRival || hasTwoBodies
 		}
 	}
-	isAlone := !stored.isAmbiguous && !slices.ContainsFunc(a.sources[current.path].superseded, func(other *history) bool { return other.hasOverlapped(current) })
-	return !isAlone || len(current.entries) == 1 && !current.isEnded && !a.isDraining
+	stored.isAmbiguous = stored.isAmbiguous || current.process.hasAmbiguousFiles
+	current.process.hasAmbiguousFiles = stored.isAmbiguous
+	return current.process.hasAmbiguousFiles || len(current.entries) == 1 && !current.isEnded && !a.isDraining
 }
 
 // getReplacementTimeout returns how long after a replaced resource of kind the first segment of another process is awaited.

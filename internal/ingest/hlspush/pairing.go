@@ -75,7 +75,9 @@ func (a *Adapter) pairSupersededEntries(owner *source, now time.Time) {
 			if pending.state == statePending && pending.wasHeld && pending.waitingBody == nil && !pending.isGap {
 				a.pairHeldEntry(owner, closed, pending, now)
 			}
-			if pending.state != statePending || !errors.Is(pending.resourceError, errReplaced) || pending.awaitedKeys != nil {
+			isWaiting := errors.Is(pending.resourceError, errReplaced) || errors.Is(pending.resourceError, errUploading)
+			// With numbers from the clock, the body may be the first of the new process.
+			if pending.state != statePending || !isWaiting || pending.awaitedKeys != nil || owner.getHistory().entries[0].getPath() == pending.getPath() {
 				continue
 			}
 			body, section := pending.waitingBody, a.files.files[a.files.resolvePath(pending.initPaths)]
@@ -111,6 +113,7 @@ func (a *Adapter) pairBody(owner *source, current *history, pending *entry, body
 	}
 	a.discardDuplicates(current, pending, now)
 	a.keepPairedBody(current, pending, body)
+	current.process.fragmentOffset.record(pending.number, body.data)
 	if newest := current.findLastReady(); newest != nil && newest.number > pending.number {
 		current.reorderedAt = now
 	}

@@ -2,6 +2,7 @@ package hlspush
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -14,6 +15,8 @@ const (
 	kindSection = "initialization section"
 	kindKey     = "key"
 )
+
+var errUploading = errors.New("has not finished")
 
 // collectResources returns the initialization section and the keys of pending, whose segment is body.
 func (a *Adapter) collectResources(current *history, pending *entry, body *file, now time.Time) (entryResources, error) {
@@ -88,8 +91,8 @@ func (a *Adapter) findResource(kind string, paths []string, current *history, pe
 		return nil, fmt.Errorf("its %s %s was not uploaded, or only by an earlier encoder process; restart the encoder or have it resend the file", kind, path)
 	case len(stored.data) > maxResourceSize:
 		return nil, fmt.Errorf("its %s %s has %d bytes, which exceeds the limit of %d", kind, path, len(stored.data), maxResourceSize)
-	case a.files.isUploading(path, stored.order, max(pending.listedOrder, body.order)):
-		return nil, fmt.Errorf("the upload of its %s %s has not finished", kind, path)
+	case a.files.isUploading(path, stored.order, max(pending.listedOrder, body.order)) && !(current.isClosed && kind == kindSection && stored == current.process.files[path].file):
+		return nil, fmt.Errorf("the upload of its %s %s %w", kind, path, errUploading)
 	case stored.order > current.lastOrder && current.wasResourceMissing(path, stored.completedAt.Add(-pending.duration*3/4)):
 		// Only a later listing of this history shows that the encoder did not restart.
 		return nil, fmt.Errorf("its %s %s arrived so late that it may be from the next encoder process", kind, path)

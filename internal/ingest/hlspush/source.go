@@ -110,7 +110,7 @@ func (s *source) applyListing(received *listing, files *fileStore) {
 	case (!comparison.advances || comparison.hasChangedBody) && current.isContinuedOnTime(received, comparison):
 		current.merge(received) // A changed body is from a second encoder.
 	case comparison.isRestart() && !comparison.mayBeOvertaken(current, received, received.receivedAt):
-		s.startHistory(received)
+		s.startHistory(received).raiseFloor(current.findRepetitionEnd(received, files))
 	case comparison.isRestart():
 		s.candidate, s.deferred = received, append(s.deferred[max(0, len(s.deferred)+1-maxListedCount):], received)
 	case comparison.isUnrelated():
@@ -134,6 +134,22 @@ func (s *source) applyListing(received *listing, files *fileStore) {
 	}
 }
 
+// findRepetitionEnd returns the number after the leading entries of received whose bodies equal those that h has paired, or 0.
+// A second encoder with the same input sends them. A restarted one would list from its first number.
+func (h *history) findRepetitionEnd(received *listing, files *fileStore) (end uint64) {
+	if !h.isEnded || len(received.entries) < h.listedCount || received.getFirstNumber() <= h.process.first.firstListing.getFirstNumber() {
+		return 0
+	}
+	for _, listed := range received.entries {
+		known, body := h.findEntry(listed.number), files.files[files.resolvePath(listed.paths)]
+		if known != nil && (!known.isPaired || body != nil && body.checksum != known.checksum) || known == nil && listed.number > h.getLastNumber() {
+			break
+		}
+		end = listed.number + 1
+	}
+	return end
+}
+
 // mergeSuccessor extends the current history with s.successor, if any.
 func (s *source) mergeSuccessor() {
 	if s.successor != nil {
@@ -155,7 +171,8 @@ func (s *source) reviewCandidate(files *fileStore, now time.Time) {
 			s.candidate = nil
 			s.resumeProcess(rival, candidate, files)
 		} else if isRestart {
-			s.startHistory(candidate)
+			floor := s.getHistory().findRepetitionEnd(candidate, files)
+			s.startHistory(candidate).raiseFloor(floor)
 		}
 	}
 }

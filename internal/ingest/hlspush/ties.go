@@ -159,9 +159,13 @@ func (s *source) holdTiedListing(received *listing, files *fileStore) bool {
 	if rival == nil || current.isEnded || current.yieldsTo(rival, received, files) {
 		return false
 	}
-	// Every restart passes its predecessor's last number, so that alone delays only segments that could get a wrong file.
-	if !rival.hasOverlapped(current) && !files.haveOtherFiles(rival.process, current.process) && !current.isTooEarly(received) {
-		return false
+	if !files.haveOtherFiles(rival.process, current.process) && !current.isTooEarly(received) {
+		// No segment can get a wrong file. Every restart passes its predecessor's last number, and of two encoders that stay at
+		// one number the earlier upload is published. Only parts could mix.
+		staysTied := rival.measureClockLead(received).Abs() < current.getLastEntry().duration*5/4
+		if !rival.hasOverlapped(current) || staysTied && received.partTarget == 0 {
+			return false
+		}
 	}
 	if number := received.getLastNumber(); max(number, rival.getLastNumber())-min(number, rival.getLastNumber()) > maxReorderedCount && !current.isTooEarly(received) {
 		return false
@@ -185,7 +189,8 @@ func (t *tie) isFromThirdProcess(received *listing, current *history) bool {
 func (t *tie) add(received *listing, current *history) {
 	for _, earlier := range t.listings {
 		isSecondSequence := t.rival.runsBeside(current) || current.isTooEarly(earlier) && received.receivedAt.Sub(earlier.receivedAt) > settleDelay/10
-		if current.isTooEarly(earlier) != current.isTooEarly(received) && isSecondSequence {
+		isRecent := received.receivedAt.Sub(earlier.receivedAt) < current.getLastEntry().duration*3/2
+		if isRecent && isSecondSequence && current.isTooEarly(earlier) != current.isTooEarly(received) {
 			t.collidedAt = received.receivedAt
 		}
 		isRepeated := earlier.getLastNumber() == received.getLastNumber() && earlier.open == nil && received.open == nil && !received.isEnded
@@ -242,7 +247,7 @@ func (s *source) reviewTie(files *fileStore, isDraining bool, now time.Time) {
 		leader, follower = follower, leader
 	}
 	isAheadOfFollower := func(held *listing) bool { return follower.measureClockLead(held) > duration*5/4 }
-	isOnTime := func(h *history) bool { return h.measureClockLead(newest).Abs() < settleDelay }
+	survivor := t.findSurvivor(current, files, now)
 	switch index := slices.IndexFunc(t.listings, isAheadOfFollower); {
 	case index >= 0 && now.Sub(t.listings[index].receivedAt) >= settleDelay:
 		s.skipTiedListings(leader, files, isAheadOfFollower)
@@ -257,13 +262,66 @@ func (s *source) reviewTie(files *fileStore, isDraining bool, now time.Time) {
 		}
 		s.skipTiedListings(follower, files, func(held *listing) bool { return follower.measureClockLead(held) < duration/2 })
 		s.discardTie(files, kept...)
-	case newest.receivedAt.Sub(t.collidedAt) > duration*3/2 && now.Sub(newest.receivedAt) > duration/2 && !t.isSynchronous && isOnTime(follower) && !isOnTime(leader):
-		s.skipTiedListings(follower, files, func(held *listing) bool { return held == newest })
+	case survivor != nil:
+		s.skipTiedListings(survivor, files, func(held *listing) bool { return held == newest })
 		s.discardTie(files)
+		if t.rival.isEnded, current.isEnded = survivor == current, survivor != current; survivor != current {
+			s.resumeProcess(survivor, newest, files)
+		}
 	default:
 		current.isEnded = newest.isEnded
 	}
 }
+
+// findSurvivor returns the history whose process alone has sent the newest listing of t, or nil if nothing shows which.
+func (t *tie) findSurvivor(current *history, files *fileStore, now time.Time) *history {
+	newest, duration := t.listings[len(t.listings)-1], current.getLastEntry().duration
+	if newest.isEnded || newest.receivedAt.Sub(t.collidedAt) < duration*3/2 || now.Sub(newest.receivedAt) < duration/2 {
+		return nil
+	}
+	choose := func(isCurrent, isRival bool) *history {
+		return map[[2]bool]*history{{true, false}: current, {false, true}: t.rival}[[2]bool{isCurrent, isRival}]
+	}
+	var byContent, byTime *history
+	if body := files.files[files.resolvePath(newest.entries[len(newest.entries)-1].paths)]; body != nil {
+		if offset, isKnown := readFragmentOffset(newest.getLastNumber(), body.data); isKnown {
+			own, other := current.process.fragmentOffset, t.rival.process.fragmentOffset
+			byContent = choose(own.matches(offset) || other.excludes(offset), other.matches(offset) || own.excludes(offset))
+		}
+	}
+	if !t.isSynchronous {
+		byTime = choose(current.measureClockLead(newest).Abs() < settleDelay, t.rival.measureClockLead(newest).Abs() < settleDelay)
+	}
+	if survivor := cmp.Or(byContent, byTime); survivor != nil || files.haveOtherFiles(current.process, t.rival.process) {
+		return survivor
+	}
+	return current
+}
+
+// fragmentOffset is the difference between a process's segment numbers and its fMP4 fragment numbers.
+type fragmentOffset struct {
+	value uint64
+	// segmentCount is the number of consecutive segments that have had it.
+	segmentCount int
+}
+
+func readFragmentOffset(number uint64, body []byte) (offset uint64, isKnown bool) {
+	sequence, fragmentCount := readFragmentNumbers(body)
+	return number - sequence, fragmentCount == 1
+}
+
+func (o *fragmentOffset) record(number uint64, body []byte) {
+	offset, isKnown := readFragmentOffset(number, body)
+	if !isKnown || offset != o.value {
+		*o = fragmentOffset{value: offset}
+	}
+	if isKnown {
+		o.segmentCount++
+	}
+}
+
+func (o fragmentOffset) matches(offset uint64) bool  { return o.segmentCount > 0 && o.value == offset }
+func (o fragmentOffset) excludes(offset uint64) bool { return o.segmentCount > 1 && o.value != offset }
 
 // releaseTie applies the listings of a tie that only one process has sent.
 func (s *source) releaseTie(files *fileStore) {

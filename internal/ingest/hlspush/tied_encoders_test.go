@@ -1,0 +1,112 @@
+package hlspush
+
+import (
+	"encoding/binary"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+// putNumberedRound is putRound with bodies that begin with a movie fragment header. Its number counts the segments of e from 1.
+func (e *encoder) putNumberedRound() {
+	header := binary.BigEndian.AppendUint32([]byte("\x00\x00\x00\x18moof\x00\x00\x00\x10mfhd\x00\x00\x00\x00"), uint32(e.next-e.first+1))
+	for _, rendition := range e.renditions {
+		e.put(e.getSegmentPath(rendition, e.next), string(header)+e.formatBody(rendition, e.next))
+		e.putPlaylist(rendition, e.next)
+	}
+	e.next++
+}
+
+func (f *fixture) startSectionEncoder(label string, first int, renditions ...string) *encoder {
+	e := f.startEncoder(label, first, renditions...)
+	e.header = "#EXT-X-MAP:URI=\"init.mp4\"\n"
+	f.put("init.mp4", label+"init")
+	return e
+}
+
+// runTogether uploads roundCount rounds of each of encoders, 20 ms apart.
+func (f *fixture) runTogether(roundCount int, putRound func(*encoder), encoders ...*encoder) {
+	for range roundCount {
+		f.advance(time.Second - time.Duration(len(encoders))*20*time.Millisecond)
+		for _, e := range encoders {
+			f.advance(20 * time.Millisecond)
+			putRound(e)
+		}
+	}
+}
+
+func TestStreamContinuesWhenOneOfTwoTiedEncodersStops(t *testing.T) {
+	for _, hasSections := range []bool{false, true} {
+		for survivorIndex := range 2 {
+			f := newFixture(t)
+			startEncoder := map[bool]func(string, int, ...string) *encoder{false: f.startEncoder, true: f.startSectionEncoder}[hasSections]
+			first := startEncoder("x", 100, "a")
+			f.runTogether(6, (*encoder).putNumberedRound, first)
+			encoders := []*encoder{first, startEncoder("y", first.next, "a")}
+			f.runTogether(5, (*encoder).putNumberedRound, encoders...)
+			survivor := encoders[survivorIndex]
+			f.runTogether(6, (*encoder).putNumberedRound, survivor)
+			f.advance(time.Second)
+			if actual, expected := f.describe("a"), fmt.Sprintf("%sa%d", survivor.label, survivor.next-1); !strings.HasSuffix(actual, expected) {
+				t.Errorf("hasSections=%t: expected the suffix %s, got %q", hasSections, expected, actual)
+			}
+			for _, sealed := range f.published["a"] {
+				if sealed.Init != nil && len(sealed.Body) > 24 && sealed.Init.Data[0] != sealed.Body[24] {
+					t.Errorf("segment %s has the section %s", sealed.Body[24:], sealed.Init.Data)
+				}
+			}
+		}
+	}
+}
+
+func TestWithheldSegmentsDoNotGetTheNextEncodersSection(t *testing.T) {
+	f := newFixture(t)
+	f.runTogether(6, (*encoder).putRound, f.startSectionEncoder("x", 0, "a"), f.startSectionEncoder("y", 0, "a"))
+	f.runTogether(3, (*encoder).putRound, f.startSectionEncoder("z", 0, "a"))
+	f.expectMatchingResources()
+	f.expect("za0 za1 za2", "a")
+}
+
+func TestLaddersThatStartTogetherShareNoSection(t *testing.T) {
+	f := newFixture(t)
+	f.runTogether(6, func(e *encoder) {
+		if e.putRound(); e.next == 1 {
+			f.put("master.m3u8", e.formatMultivariant())
+		}
+	}, f.startSectionEncoder("x", 0, "a"), f.startSectionEncoder("y", 0, "c"))
+	f.expectMatchingResources()
+	f.expectProblem("stop both and start one")
+}
+
+func TestSurvivorOfTwoEqualEncodersRepeatsNoSegment(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.startEncoder("x", 0, "a"), f.startEncoder("x", 0, "a")
+	first.run(1)
+	second.next = 1
+	f.runTogether(7, (*encoder).putRound, first, second)
+	f.put("a_8.ts", "last")
+	f.put("a.m3u8", strings.Replace(first.formatPlaylist("a", 8), "1.000000,\na_8", "0.500000,\na_8", 1)+"#EXT-X-ENDLIST\n")
+	second.run(3)
+	if actual := f.describe("a"); strings.Count(actual, "xa7") != 1 || !strings.HasSuffix(actual, "xa9 xa10") {
+		t.Errorf("expected each segment once, got %s", actual)
+	}
+}
+
+func TestSegmentThatWaitsForASecondEncodersSectionIsPublished(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.startSectionEncoder("x", 0, "a"), f.startEncoder("y", 0, "a")
+	second.header = first.header
+	first.run(7)
+	upload := f.adapter.BeginUpload("init.mp4", f.now)
+	first.run(1)
+	second.putRound()
+	if err := f.complete(upload, "yinit"); err != nil {
+		t.Fatal(err)
+	}
+	first.run(2)
+	f.expectMatchingResources()
+	if actual := f.describe("a"); !strings.Contains(actual, "xa6 xa7") {
+		t.Errorf("expected segment 7 after segment 6, got %s", actual)
+	}
+}

@@ -6,8 +6,8 @@
 
 **Cause.** The edge fails `/livez` at the moment at which it starts to answer 503, and HAProxy repeated a request only after a failed connection or a timeout.
 
-**Fix.** HAProxy also repeats a session's request on another edge after a 503. Joins are not repeated.
+**Fix.** HAProxy also repeats a session's request on another edge after a 503. Joins are not repeated, nor are blocking reloads and preload hints ([N251](n251-haproxy-repeats-held-reloads.md)).
 
 **Cost.** A session's request that every edge refuses is made four times.
 
-**Test.** `TestDocumentedHAProxyRepeatsASessionsRequestAfterA503` in `test/routing`. In the tester's script all 12 real players continued.
+**Test.** `TestDocumentedHAProxyRepeatsOnlyAPollAfterA503` in `test/routing`. In the tester's script all 12 real players continued.

@@ -167,7 +167,7 @@ func TestDocumentedHAProxyWaitsForAReloadOfALongSegment(t *testing.T) {
 	}
 }
 
-func TestDocumentedHAProxyRepeatsASessionsRequestAfterA503(t *testing.T) {
+func TestDocumentedHAProxyRepeatsOnlyAPollAfterA503(t *testing.T) {
 	testutil.RunInParallel(t)
 	var isRefusing atomic.Bool
 	address := startDocumentedHAProxy(t, httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -175,9 +175,22 @@ func TestDocumentedHAProxyRepeatsASessionsRequestAfterA503(t *testing.T) {
 			writer.WriteHeader(http.StatusServiceUnavailable)
 		}
 	})))
-	for _, query := range []string{"", "?_HLS_msn=1"} {
+	for _, test := range []struct {
+		target, acceptEncoding string
+		expectedStatus         int
+	}{
+		{"index.m3u8", "", http.StatusOK}, {"index.m3u8", "identity;q=1, *;q=0", http.StatusOK},
+		{"index.m3u8?_HLS_msn=1", "", http.StatusServiceUnavailable}, {"1.0-hint.m4s", "", http.StatusServiceUnavailable},
+	} {
 		isRefusing.Store(true)
-		requireStatus(t, http.StatusOK, "http://"+address+"/live/final/s/token/720p/index.m3u8"+query, "")
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+address+"/live/final/s/token/720p/"+test.target, nil)
+		testutil.Must(t, err)
+		request.Header.Set("Accept-Encoding", test.acceptEncoding)
+		response, err := http.DefaultClient.Do(request)
+		testutil.Must(t, err)
+		if response.Body.Close(); response.StatusCode != test.expectedStatus {
+			t.Errorf("%+v: got status %d", test, response.StatusCode)
+		}
 	}
 }
 

@@ -13,6 +13,8 @@ const (
 	minProbedGrowthRatio = 1.2
 	// A burst that timed minConclusiveCount downloads, and ran at conclusiveRatio times the demand, does not need that rule.
 	minConclusiveCount, conclusiveRatio = 12, 1.6
+	// Fast lines would show a higher rate if the path had it, so that rule lets them fill only maxBurstRateShare of the highest one.
+	maxBurstRateShare = 0.8
 	// Up to minProbedViewerCount viewers are too few for the probes to hold back a join.
 	minProbedViewerCount = 2 * minViewerCount
 	// The next probe starts at probeThresholdShare of the demand that the previous one allows, so that it holds back no gradual joins.
@@ -31,6 +33,8 @@ type Burst struct {
 	// IsContended is true if the downloads took much longer than on the viewers' own lines, so that Rate is the capacity.
 	// IsSlowed is true if they took somewhat longer, which lossy lines can explain too.
 	IsContended, IsSlowed bool
+	// HasFastLines is true if most bytes went to viewers whose own lines have been much faster than their renditions.
+	HasFastLines bool
 }
 
 // probedCapacity is what the bursts have shown.
@@ -41,6 +45,8 @@ type probedCapacity struct {
 	// peak is the latest burst that was clearly faster than the earlier ones, or that confirmed the limit. It ended age ago.
 	peak Burst
 	age  time.Duration
+	// maxBurstRate is the highest Burst.Rate.
+	maxBurstRate float64
 	// calmCount is the number of bursts since one was slowed, and emptyCount that since one had a Rate.
 	calmCount, emptyCount int
 	// isNeeded is true while the audience's requests would not show a full path.
@@ -69,6 +75,7 @@ func (p *probedCapacity) addBurst(burst Burst) {
 	if p.emptyCount++; burst.Rate > 0 {
 		p.emptyCount = 0
 	}
+	p.maxBurstRate = max(p.maxBurstRate, burst.Rate)
 	previousRate, isFaster := p.rate, burst.Rate > provenRateMargin*p.peak.Rate
 	if isFaster && !p.isLimit || burst.IsContended {
 		p.peak, p.age = burst, 0
@@ -85,6 +92,8 @@ func (p *probedCapacity) addBurst(burst Burst) {
 		p.rate, p.isLimit, p.peak = max(p.rate, burst.Rate), false, burst
 	case isConclusive || p.calmCount < 2 && p.peak.TimedCount >= minConclusiveCount || burst.IsSlowed || p.emptyCount == 1:
 		p.rate = max(p.rate, burst.Rate)
+	case burst.HasFastLines:
+		p.rate = max(p.rate, min(minProbedGrowthRatio*burst.DemandRate, maxBurstRateShare*p.maxBurstRate)/joinShare)
 	default:
 		p.rate = max(p.rate, burst.Rate, minProbedGrowthRatio*burst.DemandRate/joinShare)
 	}

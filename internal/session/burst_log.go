@@ -16,6 +16,8 @@ const (
 	contendedRatio, longContendedRatio, longShare = 2.5, 1.4, 0.65
 	// It was slowed if it took slowedRatio times as long and over slowedShare of that duration.
 	slowedRatio, slowedShare = 1.25, 0.45
+	// A fast line has carried over fastLineRatio times the rate of its rendition.
+	fastLineRatio = 3
 )
 
 // download is a response to a nearby peer.
@@ -52,9 +54,20 @@ func (l *burstLog) estimateRate(timed download, endedAt time.Time) float64 {
 	return byteCount / seconds
 }
 
+// hasFastLines returns admission.Burst.HasFastLines for segments of duration.
+func (l *burstLog) hasFastLines(duration time.Duration) bool {
+	var totalBytes, fastBytes float64
+	for _, logged := range l.downloads {
+		if totalBytes += logged.byteCount; fastLineRatio*logged.byteCount < duration.Seconds()*logged.lineRate {
+			fastBytes += logged.byteCount
+		}
+	}
+	return 2*fastBytes > totalBytes
+}
+
 // measureBurst returns the result, without DemandRate, for segments of duration. A download without a receipt ends now.
 func (l *burstLog) measureBurst(duration time.Duration, now time.Time) (burst admission.Burst) {
-	if len(l.timed) < minTimedCount {
+	if burst.HasFastLines = l.hasFastLines(duration); len(l.timed) < minTimedCount {
 		return burst
 	}
 	burst.TimedCount = len(l.timed)

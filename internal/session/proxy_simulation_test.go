@@ -46,7 +46,16 @@ func TestOverloadOfAProxyStallsNoPlayerThatReloadsIndependently(t *testing.T) {
 
 // A probe can delay and time too few of these viewers, whose polls all have the same phase.
 func TestOverloadOfASmallProxyStallsNoPlayerThatPolls(t *testing.T) {
-	e := newSimulatedEdge(0, measuredLimits)
+	requirePromise(t, fillSmallProxy(t, 0), minUsedShare)
+}
+
+// With this seed, a burst of a few timed downloads overstates the proxy's rate.
+func TestOverstatedProbeOfASmallProxyStallsNobody(t *testing.T) {
+	expectOnlyStalls(t, fillSmallProxy(t, 7), "K17")
+}
+
+func fillSmallProxy(t *testing.T, seed uint64) *simulatedEdge {
+	e := newSimulatedEdge(seed, measuredLimits)
 	bottlenecks["Link"](e, 30)
 	e.hasProxy = true
 	e.addViewers(viewerGroup{count: 90, joinRate: 1, arePolling: true})
@@ -55,7 +64,7 @@ func TestOverloadOfASmallProxyStallsNoPlayerThatPolls(t *testing.T) {
 			t.Fatalf("expected a demand of at most 1.5 times the capacity, got %.2f", e.computeUsedShare())
 		}
 	}
-	expectOnlyStalls(t, e, "K17")
+	return e
 }
 
 func TestProxyWithRoomAdmitsEveryViewerWhoRetries(t *testing.T) {

@@ -75,7 +75,38 @@ Audiences of blocking reloads stayed below 90% of the capacity. Of the 216 runs 
 **Cost.** A probed segment arrives up to 0.75 durations later. On the full proxy, the p99 delay was 1.6 to 1.7 s in three of five runs, and 0.9 s in the others. An edge with room admitted 300 simulated households as fast as before.
 On lossy lines of 8 Mbit/s it needed 60 to 150 s instead of about 60.
 
-**Open.** A probe cannot delay viewers of parts, and times too few of a small audience that polls, above all if the polls have one phase. On the proxy for 30, audiences with such players reached up to 1.3 times its capacity in some runs.
-
 **Tests.** `TestOverloadOfAProxyStallsNoPlayerThatReloadsIndependently` in `internal/session` now allows no stall and no step-down, nor does the polling case of `TestSurgeBehindAProxyWithoutALimitStallsNobody`.
-`TestProbeDelaysOnePlaylistOfANearbyViewer` is in `internal/delivery`. `TestOverloadOfASmallProxyStallsNoPlayerThatPolls` shows the open part.
+`TestProbeDelaysOnePlaylistOfANearbyViewer` is in `internal/delivery`. 
+## A few dozen players that poll
+
+**Cause.** A burst that slowed nobody let the audience grow by a fifth, so that slow lines grow too. With a dozen timed downloads, a full proxy rarely counted as contended. In the traced run the demand
+rose to 1.27 times the capacity, although no burst had shown more than the capacity.
+
+**Fix.** If most viewers' own lines have carried three times their rendition, that growth ends at 80% of the highest rate that a burst has shown.
+
+The first two columns cover 360 simulated overloads of proxies for 24 to 50 viewers, who all poll or are mixed. The last covers 120 audiences of 150 on a proxy with room. The constants were chosen on these runs.
+
+| Rule | Runs with stalls | Stalled viewers | Audiences not admitted after 400 s |
+|---|---|---|---|
+| Before | 26 | 208 | 1 |
+| A limit of 85% once any burst has shown 1.4 times the demand | 13 | 71 | 4 |
+| **80% on fast lines** | 10 | 17 | 1 |
+| The same for lines of 2.5 times, and no new peak from a burst with under six timed downloads | 8 | 13 | 1 |
+
+The last rule gained too little for a second condition.
+
+## Viewers of parts
+
+**Cause.** Their downloads were never timed, so the audience grew until it fell behind. With real processes behind a proxy for 40 or 60 viewers, 180 viewers of parts had 17 to 135 stalls, in all three runs.
+
+**Fix.** Each part reaches all viewers at once, like a probe's burst, and the request for the next preload hint shows when its download ended. The edge sums those times over a segment, and applies its rule for long downloads.
+Seven of eight surges and the one gradual fill then had no stall, and used 74 to 79% of the capacity. The failed surge shared two cores with two other runs.
+
+A first version counted every download of over half of a part's duration. Behind a proxy with room and 80 ms of delay, it admitted 40 of 180 viewers in 36 s. A download must now also be slower than the viewer's own fastest.
+
+**Cost.** That audience had 170 viewers after 36 s, where it was complete after 28 s before.
+
+**Open.** hls.js requests no preload hints, and a probe cannot delay its parts. Admitting only what is proven would give it whole segments behind every proxy without a limit, and on loopback, so that was not done.
+A burst of a few downloads can still overstate a small proxy, as in the table. Only `segrelay load` was run against a proxy with parts.
+
+**Tests.** `TestOverloadOfASmallProxyStallsNoPlayerThatPolls` and `TestPreloadHintsShowAProxyThatFillsUp` in `internal/session`. `TestOverstatedProbeOfASmallProxyStallsNobody` shows the open part.

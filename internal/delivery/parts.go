@@ -141,6 +141,9 @@ func (h *Handler) servePart(request *transport.Request, t *target, now time.Time
 	part, mayArrive := rendition.FindPart(msn, index, t.fileName)
 	switch {
 	case part == nil && mayArrive:
+		if t.session != nil && request.WaitCount == 0 {
+			t.session.HoldPreloadHint(t.rendition, now)
+		}
 		return h.waitForSegment(request, t, msn, rendition, changed, now)
 	case part == nil && (t.session == nil || isBrowserScript(request)): // See withdrawn_hint.go. A cache shares its answer with scripts.
 		return respond(newResponse(http.StatusNoContent, "", "no-store", nil))

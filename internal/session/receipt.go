@@ -38,6 +38,7 @@ type receiptState struct {
 	timedAt        time.Time
 	rate, peakRate float64
 	isLong         bool
+	parts          partTimer
 }
 
 // ShouldHoldJoin reports whether a join with highest, as in Join, must wait until earlier ones have shown that there is room.

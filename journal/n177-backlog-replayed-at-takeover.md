@@ -8,7 +8,7 @@
 
 **Fix.** An upload's time of arrival is the kernel's: in the first 5 s, and for 5 s after a connection has waited 0.5 s while none was accepted. The first segments wait until no queued upload has been read for 0.2 s,
 so that the takeover sees the whole backlog, and a process that was paused for over 2.5 s claims nothing until then. A connection that stayed open has no such time for each upload, so a takeover also backdates
-media that later media shows to have been read over 2.5 segment durations late.
+media that was read at once after a silence of over 2.5 segment durations.
 
 **Cost.** A publisher with a backlog resumes 0.2 s later.
 

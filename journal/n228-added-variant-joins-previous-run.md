@@ -8,6 +8,8 @@
 
 **Fix.** The wait of N225 applies with a multivariant playlist too, and every new run takes the playlists without media that began after the previous run's last listing.
 
+**Failed attempt.** The wait first ended by the new playlist's own segment duration, so audio that trailed longer video segments started a run. `TestGeneratedEncodersLoseNothing` found that, and `TestRenditionThatTrailsLongerSegmentsStartsNoRun` covers it.
+
 **Cost.** As for N225.
 
 **Test.** `TestVariantThatARestartAddsJoinsTheNewRun` in `internal/ingest/hlspush`. The reproduction passes in its three modes.

@@ -105,3 +105,20 @@ func TestTakeoverDoesNotReplayABurstFromAPersistentConnection(t *testing.T) {
 		t.Errorf("expected the segments from number 18 or 19 after the standby's, got %s", repeated)
 	}
 }
+
+func TestStandbyThatCatchesUpOmitsNoneOfACommonLag(t *testing.T) {
+	first, second := newFixture(t), newFixture(t)
+	first.startEncoder("x", 0, "a").run(12)
+	second.published, second.isStandby = first.published, true
+	standby := second.startEncoder("y", 0, "a")
+	standby.run(13)
+	second.advance(time.Second)
+	for range 5 {
+		standby.putRound()
+	}
+	second.grantEpoch("standby")
+	standby.run(1)
+	if actual := second.describe("a"); !strings.Contains(actual, "xa11 | ya12 ya13") {
+		t.Errorf("expected the standby to continue with segment 12, got %s", actual)
+	}
+}

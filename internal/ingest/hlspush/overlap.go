@@ -113,6 +113,10 @@ func (s *source) findContinuedHistory(received *listing, withCurrent comparison,
 	if fitsCurrent && !withCurrent.regresses && !current.isOvertakenBy(received, files) {
 		return nil
 	}
+	// The reordered backlog of a process that has paused is never ahead of its clock.
+	if fitsCurrent && !current.process.hasReturned && current.measureClockLead(received) < current.getLastEntry().duration*3/4 {
+		return nil
+	}
 	for _, candidate := range s.superseded {
 		compared, lead := compareListing(candidate, received, files), candidate.measureLead(received).Abs()
 		// Time in the listen backlog can make another process's listing look timely.

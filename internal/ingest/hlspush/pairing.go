@@ -155,7 +155,9 @@ func (a *Adapter) computePairingDelay(current *history, pending *entry, body *fi
 	precedesFirstBody := current.firstBodyOrder == 0 || body.order < current.firstBodyOrder
 	switch {
 	case pending.listedOrder != current.firstOrder:
-		return 0, !precedesFirstBody
+		isInFirstBurst := current.firstBodyOrder != 0 && current.firstBodyAt.Sub(body.startedAt) < settleDelay/2 &&
+			body.order > current.restart.lastOrder && pending.number != current.restart.lastNumber+1
+		return 0, !precedesFirstBody || isInFirstBurst
 	case pending.number == current.restart.lastNumber+1 && isEarlyBody(pending, body):
 		return 0, false // The old process sent it and died before it could list it.
 	case body.order < current.restart.lastOrder && isEarlyBody(pending, body):

@@ -163,3 +163,52 @@ func TestSegmentThatIsHeldWhenTheEncoderRestartsIsPublished(t *testing.T) {
 	f.expect("w%0 w%1 w%2 | x%0 x%1 x%2 x%3 | y%0", "a", "b")
 	f.expectMatchingResources()
 }
+
+func TestRenditionThatTrailsLongerSegmentsStartsNoRun(t *testing.T) {
+	for _, hasMultivariant := range []bool{false, true} {
+		f := newFixture(t)
+		video, audio := f.startEncoder("x", 0, "a"), f.startEncoder("x", 0, "audio")
+		if hasMultivariant {
+			f.put("master.m3u8", f.startEncoder("x", 0, "a", "audio").formatMultivariant())
+		}
+		for step := range 12 {
+			if step%4 == 0 {
+				video.putBody("a", step/4)
+				f.put("a.m3u8", strings.NewReplacer("DURATION:1", "DURATION:2", "INF:1", "INF:2").Replace(video.formatPlaylist("a", step/4)))
+			} else if step%2 == 1 && step > 1 {
+				audio.putRound()
+			}
+			f.advance(500 * time.Millisecond)
+		}
+		f.expect("xa0 xa1 xa2", "a")
+	}
+}
+
+func TestReorderedBurstDoesNotReviveAKilledEncoder(t *testing.T) {
+	f := newFixture(t)
+	f.startProtectedEncoder("x", 100).run(6)
+	second := f.startProtectedEncoder("y", 106)
+	second.run(8)
+	f.advance(6 * time.Second)
+	for _, number := range []int{114, 119, 115, 116, 117, 118} {
+		second.putBoth("a", number)
+		second.putBoth("b", number)
+	}
+	second.next = 120
+	second.run(3)
+	f.expectMatchingResources()
+	f.expect(formatBodies("x", 100, 106)+" | "+formatBodies("y", 106, 123), "a", "b")
+}
+
+func TestBodyThatOvertakesTheFirstOfARestartIsPublished(t *testing.T) {
+	f := newFixture(t)
+	f.startEncoder("x", 0, "a").run(8)
+	second := f.startEncoder("y", 0, "a")
+	f.advance(3 * time.Second)
+	second.putBody("a", 1)
+	second.putBoth("a", 0)
+	second.putPlaylist("a", 1)
+	second.next = 2
+	second.run(2)
+	f.expect(formatBodies("x", 0, 8)+" | "+formatBodies("y", 0, 4), "a")
+}

@@ -1,7 +1,6 @@
 package hlspush
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -119,9 +118,13 @@ func (a *Adapter) identifyHistory(owner *source, current *history, now time.Time
 		return true
 	}
 	hasStopped := a.hasRunStopped(owner, now)
-	if listedAt := a.findRunListingTime(); !hasStopped && current.mayFollowRun(listedAt) {
+	if listedAt := a.findRunListingTime(); !hasStopped && current.mayFollowRun(listedAt) && !a.isDeclaredByRun(owner.path) {
+		var paths []string
+		for _, other := range a.listAnchoredSources(a.newestRun) {
+			paths = append(paths, other.path)
+		}
 		// Only the next segment of the run shows that current is an added rendition.
-		if hasStopped = now.Sub(listedAt) >= a.findListingTimeout(slices.Collect(maps.Keys(a.sources)), listedAt); !hasStopped && !a.isDraining && !current.isFull() {
+		if hasStopped = now.Sub(listedAt) >= a.findListingTimeout(paths, listedAt); !hasStopped && !a.isDraining && !current.isFull() {
 			return false
 		}
 	}
@@ -136,6 +139,13 @@ func (a *Adapter) awaitsEarlierBacklog(current *history, now time.Time) bool {
 	first := current.firstListing
 	return first.readDelay > 0 && current.hasJoinedLate() && now.Sub(a.dequeuedAt) < a.getOverlapTimeout() && slices.ContainsFunc(a.listSources(), func(other *source) bool {
 		return other.hasReady() && first.getArrivalTime().Sub(other.getHistory().process.clock.arrivedAt) > settleDelay
+	})
+}
+
+// isDeclaredByRun reports whether the multivariant playlist of a process of the newest run lists the media playlist path.
+func (a *Adapter) isDeclaredByRun(path string) bool {
+	return slices.ContainsFunc(a.listAnchoredSources(a.newestRun), func(other *source) bool {
+		return other.getHistory().process.multivariant.lists(path) && a.unassigned.uploaded == nil
 	})
 }
 

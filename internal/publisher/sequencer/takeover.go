@@ -83,18 +83,23 @@ func (s *Sequencer) prepareTakeover(previous *segment.Record, grant Grant, now t
 	}
 }
 
-// backdateBurst returns queue, unless later media shows that some of it was read over maxLag late, as from a connection that
+// backdateBurst returns queue, unless some of it was read at once after a silence of over maxLag, as from a connection that
 // stayed open during a pause of the publisher. It then returns copies with the times at which a live encoder sent them.
 func backdateBurst(queue []*queuedMedia, maxLag time.Duration) []*queuedMedia {
 	backdated, hasBurst := make([]*queuedMedia, len(queue)), false
 	for index, queued := range slices.Backward(queue) {
 		backdated[index] = new(*queued)
 		if index+1 < len(queue) && queue[index+1].Run == queued.Run {
-			next := backdated[index+1]
-			if sentAt := next.IngestedAt.Add(queued.getEnd() - next.getEnd()); sentAt.Before(queued.IngestedAt) {
-				backdated[index].IngestedAt, hasBurst = sentAt, hasBurst || queued.IngestedAt.Sub(sentAt) > maxLag
+			if interval := queue[index+1].getEnd() - queued.getEnd(); queue[index+1].IngestedAt.Sub(queued.IngestedAt) < interval/3 {
+				backdated[index].IngestedAt = backdated[index+1].IngestedAt.Add(-interval)
 			}
 		}
+	}
+	for index, queued := range queue {
+		if index > 0 { // An encoder that catches up had not sent the media before its predecessor.
+			backdated[index].IngestedAt = getLaterTime(backdated[index].IngestedAt, backdated[index-1].IngestedAt)
+		}
+		hasBurst = hasBurst || queued.IngestedAt.Sub(backdated[index].IngestedAt) > maxLag
 	}
 	if hasBurst {
 		return backdated

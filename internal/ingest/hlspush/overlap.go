@@ -105,7 +105,7 @@ func (s *source) findContinuedHistory(received *listing, withCurrent comparison,
 	if rival := s.findRival(received, files); rival != nil && !compareListing(rival, received, files).hasConflict {
 		advances := current.isAdvancedBy(received)
 		isFarBehind := rival.process.isReported && received.getLastNumber()+maxReorderedCount < current.getLastNumber()
-		if !fitsCurrent || isFarBehind || !advances && withCurrent.hasChangedBody || advances && current.yieldsTo(rival, received, files) {
+		if !fitsCurrent || isFarBehind || !advances && current.startsAfter(received) || !advances && withCurrent.hasChangedBody || advances && current.yieldsTo(rival, received, files) {
 			return rival
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -54,6 +55,13 @@ func (a *Adapter) findBody(current *history, pending *entry, now time.Time) *fil
 		return body
 	}
 	delay, isUsable := a.computePairingDelay(current, pending, body)
+	if a.hasNewSection(current, pending) {
+		// Two encoders that number their segments by the clock may send one name at once.
+		isUsable = isUsable && body.completedAt.Sub(body.replacedAt) >= pending.duration/2 && !a.sources[current.path].isListedByAnotherProcess(pending, current)
+		if len(current.process.files) > 0 || current.restart != nil && pending.number >= current.restart.lastNumber {
+			delay = max(delay, settleDelay)
+		}
+	}
 	pending.isSettling = now.Sub(getLaterTime(pending.listedAt, body.completedAt)) < delay && !a.isDraining
 	if pending.isSettling || !isUsable && !pending.isListedTwice {
 		return nil
@@ -72,12 +80,12 @@ func (a *Adapter) pairEntry(owner *source, current *history, pending *entry, now
 func (a *Adapter) pairSupersededEntries(owner *source, now time.Time) {
 	for _, closed := range owner.histories[:len(owner.histories)-1] {
 		for _, pending := range closed.listEntriesBefore(closed.getLastNumber() + 1) {
-			if pending.state == statePending && pending.wasHeld && pending.waitingBody == nil && !pending.isGap {
+			if pending.state == statePending && (pending.wasHeld || pending.isSettling && a.hasNewSection(closed, pending)) && pending.waitingBody == nil && !pending.isGap {
 				a.pairHeldEntry(owner, closed, pending, now)
 			}
 			isWaiting := errors.Is(pending.resourceError, errReplaced) || errors.Is(pending.resourceError, errUploading)
 			// With numbers from the clock, the body may be the first of the new process.
-			if pending.state != statePending || !isWaiting || pending.awaitedKeys != nil || owner.getHistory().entries[0].getPath() == pending.getPath() {
+			if pending.state != statePending || !isWaiting || pending.awaitedKeys != nil || owner.hasProcessThatStartsWith(pending, closed) {
 				continue
 			}
 			body, section := pending.waitingBody, a.files.files[a.files.resolvePath(pending.initPaths)]
@@ -88,9 +96,18 @@ func (a *Adapter) pairSupersededEntries(owner *source, now time.Time) {
 	}
 }
 
-// pairHeldEntry pairs pending, which the start of another process has released from a tie, with the body that came with its listing.
+// hasProcessThatStartsWith reports whether a process that began after that of listing has listed the path of pending first.
+func (s *source) hasProcessThatStartsWith(pending *entry, listing *history) bool {
+	return slices.ContainsFunc(slices.Concat(s.superseded, s.histories), func(other *history) bool {
+		first := other.process.first
+		return first.firstOrder > listing.process.first.firstOrder && first.firstListing.entries[0].getPath() == pending.getPath()
+	})
+}
+
+// pairHeldEntry pairs pending, whose wait the start of another process has ended, with the body that came with its listing.
 func (a *Adapter) pairHeldEntry(owner *source, closed *history, pending *entry, now time.Time) {
-	if body := a.findBody(closed, pending, now); body != nil && body.replacedAt.IsZero() && body.startedAt.Sub(pending.listedAt) < settleDelay {
+	body := a.findBody(closed, pending, now.Add(settleDelay)) // No further upload can be awaited.
+	if body != nil && body.replacedAt.IsZero() && body.startedAt.Sub(pending.listedAt) < settleDelay && !owner.hasProcessThatStartsWith(pending, closed) {
 		a.pairBody(owner, closed, pending, body, now)
 	}
 }
@@ -157,7 +174,10 @@ func (a *Adapter) computePairingDelay(current *history, pending *entry, body *fi
 	case pending.listedOrder != current.firstOrder:
 		isInFirstBurst := current.firstBodyOrder != 0 && current.firstBodyAt.Sub(body.startedAt) < settleDelay/2 &&
 			body.order > current.restart.lastOrder && pending.number != current.restart.lastNumber+1
-		return 0, !precedesFirstBody || isInFirstBurst
+		if isEarlyBody(pending, body) {
+			delay = settleDelay // Its own may still replace it.
+		}
+		return delay, !precedesFirstBody || isInFirstBurst
 	case pending.number == current.restart.lastNumber+1 && isEarlyBody(pending, body):
 		return 0, false // The old process sent it and died before it could list it.
 	case body.order < current.restart.lastOrder && isEarlyBody(pending, body):
@@ -166,6 +186,27 @@ func (a *Adapter) computePairingDelay(current *history, pending *entry, body *fi
 		return a.getReorderTimeout(), true
 	}
 	return settleDelay, true
+}
+
+// hasNewSection reports whether another process has used or sent other bytes for the initialization section of pending,
+// and the newest upload of it is at most two segments older than pending.
+func (a *Adapter) hasNewSection(current *history, pending *entry) bool {
+	section := a.files.files[a.files.resolvePath(pending.initPaths)]
+	if section == nil || pending.discontinuity || pending.listedAt.Sub(section.completedAt) > 2*pending.duration {
+		return false
+	}
+	return slices.ContainsFunc(append(slices.Clip(a.sources[current.path].superseded), current), func(other *history) bool {
+		used := other.process.files[section.path].file
+		return used != nil && used.checksum != section.checksum
+	})
+}
+
+// isListedByAnotherProcess reports whether a process other than that of current listed the path of pending at about the same time.
+func (s *source) isListedByAnotherProcess(pending *entry, current *history) bool {
+	return slices.ContainsFunc(slices.Concat(s.superseded, s.histories), func(other *history) bool {
+		listed := other.findEntry(pending.number)
+		return other.process != current.process && listed != nil && listed.getPath() == pending.getPath() && listed.listedAt.Sub(pending.listedAt).Abs() < settleDelay
+	})
 }
 
 // isFromEarlierRun reports whether body arrived too early for pending, and before the restart that another source has

@@ -229,3 +229,17 @@ func TestEncodersThatStartTogetherGetNoOtherSection(t *testing.T) {
 		})
 	}
 }
+
+func TestOverlapWithNumbersFromTheClockGivesNoOtherSection(t *testing.T) {
+	for seed := range uint64(pauseSeedCount) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 5))
+			offset := time.Duration(random.IntN(20)-10) * []time.Duration{time.Millisecond, 50 * time.Millisecond}[seed%2]
+			runPausedOverlap(t, pausedOverlap{
+				secondStart: 6*time.Second + offset, secondFirstNumber: 5 + random.IntN(3), firstStop: 10 * time.Second, stop: 14 * time.Second,
+				sectionDelay: time.Second - 20*time.Millisecond, bodyDelay: time.Duration(random.IntN(2)*2-1) * time.Millisecond, maxJitter: 10 * time.Millisecond,
+			}, random)
+		})
+	}
+}

@@ -93,6 +93,12 @@ func (h *history) isContinuedOnTime(received *listing, compared comparison) bool
 	return h.isAdvancedBy(received) && !h.isEnded && compared.matchCount > 0 && !compared.hasConflict && h.measureClockLead(received).Abs() < settleDelay
 }
 
+// startsAfter reports whether received lists a segment from before the first of the process of h, and so is another's.
+func (h *history) startsAfter(received *listing) bool {
+	first := h.process.first.firstListing
+	return len(first.entries) == 1 && received.getFirstNumber() < first.getFirstNumber()
+}
+
 // isTooEarly reports whether the process of h runs in real time, and cannot have produced received yet.
 func (h *history) isTooEarly(received *listing) bool {
 	return !h.process.clock.isFast && h.measureClockLead(received) >= h.getLastEntry().duration*3/4
@@ -334,8 +340,11 @@ func (s *source) releaseTie(files *fileStore) {
 	isRivalLive := t.rival.runsBeside(current) && current.process.hasReturned
 	hasRivalCaughtUp := len(current.entries) > maxReorderedCount && current.isTooEarly(newest) && measureError(t.rival) < settleDelay
 	isFromRival := measureError(t.rival) < measureError(current) && (isRivalLive || hasRivalCaughtUp)
-	if hasRivalConflict := compareListing(t.rival, t.listings[0], files).hasConflict; hasRivalConflict != compareListing(current, t.listings[0], files).hasConflict {
-		isFromRival = !hasRivalConflict
+	contradicts := func(h *history) bool {
+		return h.startsAfter(t.listings[0]) || compareListing(h, t.listings[0], files).hasConflict
+	}
+	if contradicts(t.rival) != contradicts(current) {
+		isFromRival = contradicts(current)
 	}
 	for _, held := range t.listings {
 		if isFromRival && s.getHistory() == current {

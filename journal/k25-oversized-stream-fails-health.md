@@ -24,6 +24,16 @@ Two ways to empty the queue were rejected by reading, because each can keep a st
 | One record at a time | With a round trip of 200 ms, eight renditions never catch up |
 | Suspend the stream | Only a full fetch shows that the link carries it again, and that fills the queue |
 
+Three prototypes then changed the live fetches of an isolated stream. Each ran twice on the test's link of 0.7 MB/s, with a join of the small stream every second for 30 s. None was kept.
+
+| Prototype | Joins of the small stream |
+|---|---|
+| Single records, and no new one while another has been in flight for 0.1 s | All got 503, as without it |
+| One record at a time for the whole stream | All got 503 |
+| No fetch at all, as the bound for any such limit | They succeeded after 6 s in one run, and never in the other |
+
+The queue is therefore not the only cause. What else kept the small stream unavailable was not found.
+
 **Tests.** `TestStreamThatTheLinkNeverCarriedDoesNotIsolateTheNode` and `TestOnlyStreamIsolatesTheNodeUnlessNoEdgeCanFetchIt` in `internal/failover`; `TestOversizedStreamIsALocalFaultOnlyWhileAnotherEdgeServesIt` and
 `TestOversizedStreamIsACommonFaultOnlyWhileTheOtherEdgesAreIsolatedForIt` in `internal/delivery`; `TestBacklogOfAnOversizedStreamDoesNotBlockTheBackfillOfAnother` in `internal/upstream`;
 `TestEdgesThatFollowOnlyAnOversizedStreamStayHealthy` in `test/faults` (long mode). `TestSmallStreamIsServedBehindTheQueueOfAnOversizedOne` there is expected to fail.

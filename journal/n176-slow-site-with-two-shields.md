@@ -28,7 +28,7 @@ If it also has evidence of a slow link, it refuses the claim until the writer ha
 Six more runs with one of two edges in the site had one takeover each. Runs on saturated cores, with the first attempt, had further takeovers or none, and were not traced.
 
 **Cost.** While one origin is down, a publisher that was replaced for its link replaces a merely late successor only after 60 s.
-If the larger site is lost within 60 s of evidence of a slow link, the smaller one plays on after 10 s instead of 2.6 s. A forced takeover counts as such evidence.
+If the larger site is lost within 30 s of [evidence of a slow link](n261-healthy-link-counts-as-slow.md), the smaller one plays on after 10 s instead of 2.6 s.
 If every tier is divided evenly by the slow link, either choice leaves half of the nodes behind, and the writer may stay or change once a minute. No message has changed.
 
 **Tests.** `TestNextTierDecidesIfOneOfTwoShieldsLacksTheWritersSegments`, `TestOriginInAMinorityKeepsAWriterBehindASlowLink` and `TestOriginInAMinorityFindsNoWriterUnreachable` in `internal/origin`;

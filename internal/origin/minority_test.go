@@ -56,6 +56,7 @@ func TestOriginInAMinorityKeepsAWriterBehindASlowLink(t *testing.T) {
 			f := newFixture(t)
 			target := f.startOrigin("origin-1")
 			f.setTiers(target, test.tiers...)
+			target.update(func(now time.Time) { target.replica.ObservePeerUpdate("origin-2", nil, false, now) })
 			f.expireLease(target)
 			if test.isLinkSlow {
 				target.update(func(now time.Time) {

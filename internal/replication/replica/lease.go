@@ -12,11 +12,11 @@ import (
 
 // renewLease passes a stored record to the lease if it is the present writer's. The segment that a writer closes for its
 // predecessor is cut short, and says nothing about its own encoder.
-func (s *replicaStream) renewLease(added *segment.Segment, now time.Time) {
+func (s *replicaStream) renewLease(added *segment.Segment, isPeerOverdue bool, now time.Time) {
 	if added.Epoch != s.progress.Epoch || added.GetMediaEpoch() != added.Epoch {
 		return
 	}
-	s.observeRunningWriter(now)
+	s.observeRunningWriter(isPeerOverdue, now)
 	renewal := lease.Segment{Rendition: added.Rendition, Number: added.MSN, IsFiller: added.IsFiller, IsEnd: added.Kind == segment.KindEnd, TargetDuration: time.Duration(added.TargetDuration) * time.Second}
 	if added.Kind == segment.KindMedia && !added.IsFiller {
 		renewal.Duration = added.Duration
@@ -32,14 +32,14 @@ func (s *replicaStream) renewLease(added *segment.Segment, now time.Time) {
 }
 
 // transferLease starts the lease of the epoch that has replaced previous.
-func (s *replicaStream) transferLease(previous segment.Epoch, now time.Time) {
+func (s *replicaStream) transferLease(previous segment.Epoch, isPeerOverdue bool, now time.Time) {
 	s.wasSoleOrigin = s.isSoleOrigin && !s.lacksParts && !s.liveAt.IsZero() || s.wasSoleOrigin && !s.lease.HasBegun()
 	s.lateEpoch, s.isSoleOrigin, s.lacksParts, s.unconsentedAt, s.writerEncoder = segment.Epoch{}, false, false, time.Time{}, lease.Condition{}
 	if s.isWriterLate(now) || !s.lease.IsSilent(now) && s.lease.IsPartOverdue(now) {
 		s.lateEpoch = previous
 	}
 	s.link = writerLink{heardAt: now, slowAt: s.link.slowAt}
-	if s.lease.HasBegun() && s.lease.GetRemaining(lease.Deficit{}, now) > 0 && !s.lease.IsPartOverdue(now) && previous.GetPublisherID() != s.progress.Epoch.GetPublisherID() {
+	if isPeerOverdue && s.lease.HasBegun() && s.lease.GetRemaining(lease.Deficit{}, now) > 0 && !s.lease.IsPartOverdue(now) && previous.GetPublisherID() != s.progress.Epoch.GetPublisherID() {
 		s.link.slowAt = now // The peer has not received what this origin has.
 	}
 	s.pendingGrantCount, s.skip = 0, skip{}

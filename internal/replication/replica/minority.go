@@ -13,7 +13,7 @@ import (
 
 const (
 	// slowLinkRetention is how long the link to the writer counts as slow after the last evidence.
-	slowLinkRetention = time.Minute
+	slowLinkRetention = 30 * time.Second
 	// slowLinkSilenceTimeout is the time without a message from the writer after which a slow link counts as a split network.
 	slowLinkSilenceTimeout = 10 * time.Second
 )
@@ -34,9 +34,20 @@ type writerLink struct {
 	isEncoderFailing bool
 }
 
+// isPeerOverdue reports whether a peer has missed an update while this origin was running. Without that, a late
+// or replaced writer is no evidence on the link: its source may have paused, or an operator may have replaced it.
+func (r *Replica) isPeerOverdue(now time.Time) bool {
+	for _, updatedAt := range r.peerUpdatedAt {
+		if now.Sub(updatedAt) > 2*MaxPeerUpdateInterval {
+			return now.Sub(r.tickedAt) <= pauseThreshold
+		}
+	}
+	return false
+}
+
 // observeRunningWriter records a report, record or announcement of the present writer. It precedes the renewal of the leases.
-func (s *replicaStream) observeRunningWriter(now time.Time) {
-	if s.link.heardAt = now; !s.link.isEncoderFailing && s.receivedLease.HasBegun() && s.receivedLease.GetRemaining(lease.Deficit{}, now) == 0 {
+func (s *replicaStream) observeRunningWriter(isPeerOverdue bool, now time.Time) {
+	if s.link.heardAt = now; isPeerOverdue && !s.link.isEncoderFailing && s.receivedLease.HasBegun() && s.receivedLease.GetRemaining(lease.Deficit{}, now) == 0 {
 		s.link.slowAt = now
 	}
 }

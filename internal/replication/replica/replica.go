@@ -203,7 +203,7 @@ func (r *Replica) ObservePublisher(publisher string, encoders map[string]lease.C
 			stream.reportedAt, stream.writerEncoder, stream.lacksParts = now, encoders[name], slices.Contains(lackingStreams, name)
 			_, isSupplying := encoders[name]
 			stream.link.isEncoderFailing = !isSupplying || stream.writerEncoder.IsBehind()
-			stream.observeRunningWriter(now)
+			stream.observeRunningWriter(r.isPeerOverdue(now), now)
 		}
 	}
 }
@@ -255,7 +255,7 @@ func (r *Replica) storeSegment(added *segment.Segment, now time.Time) replicatio
 	}
 	// The record renews the lease with its exact duration before its position would with an estimate.
 	r.mergeProgress(added.Stream, stream, replication.Progress{Epoch: added.Epoch}, now)
-	stream.renewLease(added, now)
+	stream.renewLease(added, r.isPeerOverdue(now), now)
 	r.mergeProgress(added.Stream, stream, replication.Progress{Epoch: added.Epoch, Current: position}, now)
 	isReserved := rendition.segments[len(rendition.segments)-1].MSN-added.MSN <= uint64(r.options.Cache.Limits().ListedSegments)
 	// The streams of the previous process keep their reservations, even if window.max_bytes was lowered.
@@ -288,11 +288,11 @@ func (r *Replica) mergeProgress(name string, stream *replicaStream, observed rep
 		stream.activeAt = now
 	}
 	if stream.progress.Epoch != previous.Epoch {
-		stream.transferLease(previous.Epoch, now)
+		stream.transferLease(previous.Epoch, r.isPeerOverdue(now), now)
 		r.saveState()
 	}
 	if current := stream.progress.Current; current != nil && current != previous.Current {
-		stream.observeRunningWriter(now)
+		stream.observeRunningWriter(r.isPeerOverdue(now), now)
 		if stream.deliveredAt = now; !stream.lease.HasBegun() {
 			stream.receivedLease.PostponeStart(now)
 		}

@@ -30,6 +30,8 @@ const (
 	// The deficit is cancelled when historyLength segments have arrived in real time, within clockTolerance.
 	historyLength  = 10
 	clockTolerance = 0.01
+	// longerSegmentPeriods is the duration from which a segment leaves less than half a period until the source counts as silent.
+	longerSegmentPeriods = 1.5
 	// minMedianSamples is the least count of which the median ignores one outlier.
 	minMedianSamples = 3
 	// maxCommonPause separates a pause of both sources from the start of another broadcast.
@@ -169,14 +171,21 @@ func (l *Lease) Renew(added Segment, required []string, now time.Time) {
 
 // AdoptTargetDuration precedes Renew if added.TargetDuration is the playlist's, which a single long segment does not raise. An increase
 // discards the meters. Their medians would follow only after half a history, and the lease would expire between those segments.
-func (l *Lease) AdoptTargetDuration(added Segment) {
-	if known := l.meters[added.Rendition]; added.Duration == 0 || !l.IsRequired(added.Rendition) || known != nil && added.Number+1 < known.nextNumber {
+// The target duration does not fall, so a discontinuity does the same if its segment is within the target and much longer than the median.
+func (l *Lease) AdoptTargetDuration(added Segment, discontinuitySequence uint64) {
+	known := l.meters[added.Rendition]
+	if added.Duration == 0 || !l.IsRequired(added.Rendition) || known != nil && added.Number+1 < known.nextNumber {
 		return
 	}
-	if l.targetDuration > 0 && added.TargetDuration > l.targetDuration {
+	isLonger := l.targetDuration > 0 && added.TargetDuration > l.targetDuration
+	if known != nil {
+		isLonger = isLonger || discontinuitySequence > known.discontinuitySequence &&
+			added.Duration > known.scale(longerSegmentPeriods) && added.Duration.Round(time.Second) <= added.TargetDuration
+		known.discontinuitySequence = discontinuitySequence
+	}
+	if l.targetDuration = added.TargetDuration; isLonger {
 		l.meters, l.initialPeriod = nil, added.TargetDuration
 	}
-	l.targetDuration = added.TargetDuration
 }
 
 // ObserveNumber records that another node has a rendition's segments up to number. They count as gaps if the last

@@ -26,6 +26,8 @@ type meter struct {
 	isLastGap  bool
 	// hasEnded is true if that record is the end of the rendition.
 	hasEnded bool
+	// discontinuitySequence is from the last Lease.AdoptTargetDuration.
+	discontinuitySequence uint64
 	// filledAt is the arrival of the newest record if that is a filler, and otherwise zero.
 	filledAt time.Time
 	// period is the median segment duration, the unit of every limit.

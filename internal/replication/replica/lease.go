@@ -23,7 +23,7 @@ func (s *replicaStream) renewLease(added *segment.Segment, isPeerOverdue bool, n
 	}
 	required := listAudioVideoRenditions(added.Multivariant)
 	for _, renewed := range []*lease.Lease{&s.lease, &s.receivedLease} {
-		renewed.AdoptTargetDuration(renewal)
+		renewed.AdoptTargetDuration(renewal, added.DiscontinuitySequence)
 		renewed.Renew(renewal, required, now)
 	}
 	if added.PartTarget > 0 { // The segment's upload carries its last part.

@@ -7,8 +7,9 @@
 **Cause.** A late or replaced writer was taken as evidence of a slow link, although neither says anything about the link.
 
 **Fix.** Such an event counts only if the other origin's updates, which cross the same link, were overdue at that moment too. The evidence lasts 30 s instead of 60 s.
+With that alone, 2 of 16 runs of N176 had a second takeover again. A takeover for a slow uplink, and a claimant that is behind, therefore count by themselves. Then 20 runs had none.
 The tester's reproduction has stalls of 3.4 to 3.5 s in three modes.
 
-**Cost.** A site outage within 30 s of both anomalies together, as after a healed split, still takes 10 s longer on the smaller side.
+**Cost.** A site outage within 30 s of both anomalies together, as after a healed split, or with a standby that is behind, still takes up to 10 s longer on the smaller side.
 
 **Test.** `TestEvidenceOfASlowLinkToTheWriter` in `internal/replication/replica`.

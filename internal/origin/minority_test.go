@@ -47,6 +47,7 @@ func TestOriginInAMinorityKeepsAWriterBehindASlowLink(t *testing.T) {
 		"slow link to most shields":      {[][]uint64{{heldMSN, 0, 0}, {heldMSN}}, true, false, false},
 		"most edges keep up":             {[][]uint64{{heldMSN, 0}, {heldMSN + 4, heldMSN + 4}}, true, false, false},
 		"even tiers and a slow claimant": {[][]uint64{{heldMSN, 0}, {heldMSN, 0}}, true, true, false},
+		"a claimant that is behind":      {[][]uint64{{heldMSN, 0}, {0, 0}}, false, true, false},
 		"one failed node per tier":       {[][]uint64{{heldMSN, 0}, {heldMSN, 0}}, true, false, true},
 		"slow link to one shield":        {[][]uint64{{heldMSN, 0}, {heldMSN, heldMSN}}, true, false, true},
 		"split network":                  {[][]uint64{{heldMSN, 0}, {0, 0}}, false, false, true},

@@ -148,6 +148,9 @@ func (r *Replica) AcceptClaim(streamName string, claim replication.Claim, now ti
 	if claim.IsWriterUnreachable && previous != claim.Epoch {
 		stream.lateEpoch = previous
 	}
+	if claim.IsWriterUnreachable {
+		stream.link.slowAt = now
+	}
 	return replication.ClaimResponse{Inventory: r.BuildInventory(streamName), LateEpoch: stream.lateEpoch, HasSeenLiveWriter: !stream.liveAt.IsZero(), IsRestored: r.isRestored(stream)}
 }
 

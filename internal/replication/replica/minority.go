@@ -53,11 +53,11 @@ func (s *replicaStream) observeRunningWriter(isPeerOverdue bool, now time.Time) 
 }
 
 // MayLinkHideWriter reports whether a slow link can explain the expiry of the lease that claim needs. If no peer
-// answers, the owner then calls IsInMinority.
+// answers, the owner then calls IsInMinority. A publisher that was replaced for its link claims as behind.
 func (r *Replica) MayLinkHideWriter(streamName string, claim replication.Claim, now time.Time) bool {
 	stream := r.streams[streamName]
 	return stream != nil && needsExpiry(claim, stream.progress.Epoch) && !stream.isSoleOrigin && !stream.link.isEncoderFailing && !claim.IsCorroborated &&
-		now.Sub(stream.link.slowAt) < slowLinkRetention && now.Sub(stream.link.heardAt) < slowLinkSilenceTimeout
+		(now.Sub(stream.link.slowAt) < slowLinkRetention || claim.Deficit.IsBehind) && now.Sub(stream.link.heardAt) < slowLinkSilenceTimeout
 }
 
 // IsInMinority reports whether most nodes of tier are unreachable, or keep up with the writer while this origin does not. If exactly half do,

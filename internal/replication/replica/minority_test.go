@@ -32,6 +32,9 @@ func TestEvidenceOfASlowLinkToTheWriter(t *testing.T) {
 		"report of a failing encoder":      {reportLate(lease.Condition{Stopped: []string{"720p"}}, 0), false},
 		"a late peer replaces a punctual writer": {func(r *testReplica) {
 			r.advanceTime(2 * time.Second)
+			r.ObservePosition("final", epochB, replication.Position{}, r.now)
+		}, true},
+		"the peer finds the writer unreachable": {func(r *testReplica) {
 			r.AcceptClaim("final", replication.Claim{Epoch: epochB, IsWriterUnreachable: true}, r.now)
 		}, true},
 		"an operator replaces the writer": {func(r *testReplica) {

@@ -12,7 +12,7 @@ import (
 
 // An end belongs to one broadcast, and the stream's records are the authority on it:
 //
-//   - An encoder's end is published by the publisher that wrote last, once no other encoder supplies the stream.
+//   - An encoder's end is published by the publisher that wrote last or has replaced it since, once no other encoder supplies the stream.
 //   - An end stays due until an origin holds it in every rendition, or another publisher has continued the stream.
 //   - An operator's end discards the media of the runs that started before it, on every publisher, and only while it is
 //     the stream's newest record. An encoder's end discards nothing.
@@ -167,7 +167,7 @@ func (s *Sequencer) sealEndIfDue(now time.Time) {
 	case !s.isEndDue(now) || s.hasQueuedMedia():
 		return
 	case s.end == nil:
-		if newest := FindNewestHead(s.grant); s.periodCount == 0 && (newest == nil || !s.isOwnRecord(newest)) {
+		if newest := FindNewestHead(s.grant); s.periodCount == 0 && (newest == nil || !s.isOwnRecord(newest) && !s.precedesEncoderEnd(newest)) {
 			s.encoderEndedAt = time.Time{} // An encoder's end does not apply to what another publisher continued.
 			return
 		}
@@ -184,6 +184,13 @@ func (s *Sequencer) sealEndIfDue(now time.Time) {
 		}
 	}
 	s.periods, s.targetDuration, s.switchHoldBack = nil, 0, 0
+}
+
+// precedesEncoderEnd reports whether the other publisher that wrote newest stopped together with this one's encoder, or earlier.
+func (s *Sequencer) precedesEncoderEnd(newest *segment.Record) bool {
+	_, isClockKnown := s.grant.ClockOffsets[newest.Epoch.Publisher]
+	lead := s.grant.ConvertTime(newest.Epoch, newest.IngestedAt).Sub(s.encoderEndedAt)
+	return isClockKnown && lead < time.Duration(maxTakeoverIntervals*float64(s.getSegmentInterval()))+maxClockError
 }
 
 // startEnd makes an end record due in every open track.

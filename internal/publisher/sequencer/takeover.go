@@ -67,7 +67,7 @@ func (s *Sequencer) prepareTakeover(previous *segment.Record, grant Grant, now t
 	age := shownUntil.Sub(last.IngestedAt)
 	hasStopped := age > interval || !last.HasMoreParts && age > 2*last.getPartTarget()
 	if run.JoinParts == nil {
-		start = s.findSegmentStart(leading, run, start)
+		start = s.findSegmentStart(leading, run, start-s.measureMissingAudio(previous.Epoch, interval))
 	} else if !hasStopped {
 		start = s.limitToQueuedParts(run, start)
 	}
@@ -130,6 +130,21 @@ func (s *Sequencer) findShownTime(previous *segment.Record, grant Grant, leading
 		}
 	}
 	return ingestedAt, getLaterTime(shownUntil, earliest)
+}
+
+// measureMissingAudio returns the time by which the writer of epoch has published less audio than video, if that is most of a
+// whole audio segment, as after a failure between two uploads. It ignores audio that had stopped over 1.5 intervals earlier.
+func (s *Sequencer) measureMissingAudio(epoch segment.Epoch, interval time.Duration) (missing time.Duration) {
+	video := s.findLastHead(epoch, typeVideo)
+	for _, current := range s.listQueuedTracks() {
+		if head := current.head; current.mediaType == typeAudio && head != nil && head.Kind == segment.KindMedia && head.Epoch == epoch && head.PartTarget == 0 &&
+			head.DiscontinuitySequence == video.DiscontinuitySequence && !video.ProgramDateTime.IsZero() {
+			if lag := getEndDate(video).Sub(getEndDate(head)); lag > head.Duration*3/4 && lag < interval*3/2 {
+				missing = max(missing, lag)
+			}
+		}
+	}
+	return missing
 }
 
 // findLastIngestTime returns when the newest media of selectedType among the heads of epoch was ingested, or the zero time.

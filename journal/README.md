@@ -387,7 +387,7 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [N217: a takeover beside a paused origin stalled all viewers of parts](n217-survey-awaits-the-peer.md)
 - [N218: after a change of names, gaps in the only audio ended the earlier viewers](n218-gaps-after-rename-get-410.md)
 - [N219: after a restart with other names, the variants stayed one MSN apart](n219-renamed-variants-one-msn-apart.md)
-- [N220: `status` hid the problems of a disabled node that still ran](n220-disabled-node-problems-hidden.md)
+- [N220: `status` hid the problems of a disabled edge that still ran](n220-disabled-node-problems-hidden.md)
 - [N221: the operator's certificate expired without a warning](n221-operator-certificate-expiry.md)
 - [N222: a next broadcast with longer segments caused a takeover from a healthy writer](n222-longer-segments-cause-takeover.md)
 - [N223: the segrelay player froze after an edge crash in a browser that wrongly reports being offline](n223-player-freezes-when-browser-reports-offline.md)
@@ -404,15 +404,33 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [N234: an HLS encoder that restarts just before `stream end` resumes the stream](n234-restart-just-before-end.md)
 - [N235: the documented HAProxy passed on an isolated edge's 503](n235-haproxy-passes-503.md)
 - [N236: an edge that was cut off from its parents ended the players without a backup](n236-isolated-edge-ends-players.md)
+- [N237: a replaced origin was ready although it could not reach the other](n237-origin-ready-without-the-other.md)
 - [N238: a second encoder's first upload made the first encoder look restarted](n238-second-encoder-makes-first-look-restarted.md)
 - [N239: after an ended broadcast, the next one waited for the previous writer](n239-ended-writer-keeps-lease.md)
 - [N241: a zone change that only the upper tiers had reloaded refused joins](n241-zones-of-the-upper-tiers.md)
 - [N243: default video.js does not fire `ended` at the end of a broadcast](n243-videojs-never-ends.md)
 - [N244: video.js with parts and separate audio freezes at some edge crashes](n244-videojs-overwrites-its-buffer-at-a-failover.md)
 - [N245: a second HLS encoder with an equal initialization section never took over](n245-equal-section-blocks-takeover.md)
+- [N246: a forwarded viewer was refused although its first edge had room](n246-visited-edge-with-room.md)
+- [N247: after a healed split with relays on both sides, viewers repeated up to 4 s](n247-tiers-subtract-the-stall.md)
+- [N248: under load, a takeover repeated more than a segment, or omitted media](n248-takeover-under-load.md)
+- [N251: the documented HAProxy repeated timed-out reloads on every edge](n251-haproxy-repeats-held-reloads.md)
 - [N252: a confirmed revocation was not yet durable](n252-rename-without-directory-sync.md)
 - [N253: add-nodes replaced a symbolic link to the cluster file](n253-symbolic-link-is-replaced.md)
 - [N254: an edge did not recognize its own URL with a default port or capitals](n254-own-host-with-default-port.md)
+- [N255: the stream stayed stopped after one of two tied encoders had gone](n255-tie-outlasts-second-encoder.md)
+- [N256: withheld segments got the next encoder's initialization section](n256-withheld-segments-get-next-section.md)
+- [N257: encoders with other playlist names that started together shared a section](n257-simultaneous-ladders-share-section.md)
+- [N258: the survivor of two identical encoders repeated its playlist](n258-surviving-twin-repeats-window.md)
+- [N259: an overlapping fMP4 restart gave one variant gaps](n259-overlapping-restart-gaps.md)
+- [N260: `load` blamed the relay for the segment within which an encoder crashed](n260-load-blames-relay-for-open-segment.md)
+- [N261: a healthy link counted as slow, and the next takeover took 12 s](n261-healthy-link-counts-as-slow.md)
+- [N262: a standby that caught up omitted a common lag](n262-standby-that-catches-up-omits-media.md)
+- [N264: a return to longer segments still replaced a healthy writer](n264-return-to-longer-segments.md)
+- [N266: an encoder's burst revived its killed predecessor](n266-burst-revives-killed-encoder.md)
+- [N267: a restarted encoder's first burst lost a segment](n267-first-burst-loses-a-segment.md)
+- [N268: a takeover omitted the last segment of a trailing rendition](n268-takeover-omits-trailing-audio.md)
+- [N269: a stream never ends if its writer is lost during the grace period](n269-writer-lost-in-grace-period.md)
 - [K1: one MSN named two segments when every holder was unreachable](k1-msn-used-twice.md)
 - [K2: saved segments got 404 after forks and below holes](k2-saved-segments-get-404.md)
 - [K3: a restarted edge listed only nine segments](k3-restarted-edge-lists-nine-segments.md)
@@ -440,6 +458,7 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [K25: one oversized stream failed every edge's health check](k25-oversized-stream-fails-health.md)
 - [K26: an edge that its CPU limits admitted too many, and then refused the renditions being played](k26-cpu-overfilled.md)
 - [K27: some joins are refused although there is room](k27-refusals-with-room.md)
+- [Lead: saved segments got 503 below three empty relays](lead-backfill-on-a-starved-machine.md)
 - [Lead: backfill had no deadline](lead-backfill-without-deadline.md)
 - [Lead: the failover backoff never fell while a stream was loading](lead-backoff-while-loading.md)
 - [Lead: the waits for a grant exceed the lease](lead-copy-wait-exceeds-lease.md)
@@ -460,7 +479,7 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [Lead: viewers' numbers jumped during a split network](lead-numbers-jump-during-a-split.md)
 - [Lead: the origins restored each other's expired rules](lead-origins-restore-expired-rules.md)
 - [Lead: outdated origin disks](lead-outdated-origin-disks.md)
-- [Lead: the long check of successive broadcasts fails in two ways](lead-overlap-omits-a-segment.md)
+- [Lead: the long check of successive broadcasts failed in two ways](lead-overlap-omits-a-segment.md)
 - [Lead: overlapping encoders swap AES keys](lead-overlapping-encoders-swap-keys.md)
 - [Lead: a planted fault was changed to expect another invariant](lead-planted-answer-timeout.md)
 - [Lead: a polling viewer stalled for 0.2 s when an edge hung with one node of each other tier](lead-polling-viewer-stall.md)

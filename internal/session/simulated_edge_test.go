@@ -49,6 +49,7 @@ type simulatedEdge struct {
 	sendRate             int64
 	cpuBudget            float64
 	sendBudget           float64
+	hasBeenLate          bool
 }
 
 func newSimulatedEdge(seed uint64, limits admission.Limits) *simulatedEdge {
@@ -137,9 +138,10 @@ func (e *simulatedEdge) samplePaths() {
 }
 
 // abortLateResponses makes the viewers that have another edge fail over, as transport.Options.ApproveAbort does.
-//
-//go:norace
 func (e *simulatedEdge) abortLateResponses() {
+	if e.hasBeenLate = e.hasBeenLate || e.controller.IsLate(); !e.hasBeenLate {
+		return
+	}
 	isSweep := e.now.Sub(e.start)%simulatedSweepInterval == 0
 	e.queued = slices.DeleteFunc(e.queued, func(v *simulatedViewer) bool {
 		if isSweep && !v.isAbortApproved && v.canMove && !v.schedule.IsFirstSegment && v.session.ShouldAbort(v.sentAt, v.schedule.DueAt, e.now) {

@@ -152,7 +152,7 @@ func (h *Handler) serveSharedMediaPlaylist(request *transport.Request, t *target
 	if reload.prepared == nil {
 		return result
 	}
-	if result, isHeld := h.waitForListedEnd(request, t, &reload, now); isHeld {
+	if result, isHeld := h.waitForListedEnd(request, &reload, now); isHeld {
 		return result
 	}
 	if awaitedMSN := readListedEnd(request.Query).msn; awaitedMSN != 0 && awaitedMSN+listedKeyRetention < reload.end.msn {

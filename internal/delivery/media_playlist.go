@@ -297,7 +297,7 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 			return result
 		}
 	}
-	if result, isHeld := h.waitForListedEnd(request, t, &reload, now); isHeld {
+	if result, isHeld := h.waitForListedEnd(request, &reload, now); isHeld {
 		return result
 	}
 	if result, isHeld := h.waitForLiveEdge(request, t, &reload, now); isHeld {

@@ -81,7 +81,7 @@ func replaceQueryValue(request *transport.Request, name, value string) *transpor
 
 // waitForListedEnd returns true, and a result that holds request, while reload ends before the redirecting edge's playlist did.
 // The request gets 503 at the timeout, and never the older playlist.
-func (h *Handler) waitForListedEnd(request *transport.Request, _ *target, reload *reload, now time.Time) (transport.Result, bool) {
+func (h *Handler) waitForListedEnd(request *transport.Request, reload *reload, now time.Time) (transport.Result, bool) {
 	if reload.hasEnded || !reload.end.precedes(readListedEnd(request.Query)) {
 		return transport.Result{}, false
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/cache"
@@ -80,9 +81,24 @@ func (s *replicaStream) isSkippedHole(head, target *segment.Segment) bool {
 		(s.skip.isWriterUnreachable || target.MSN > s.skip.position.MSNs[target.Rendition])
 }
 
-// isPlaylistAhead is replication.Entry.IsPlaylistAhead relative to the head of cached.
+// isPlaylistAhead is replication.Entry.IsPlaylistAhead relative to the head of cached, unless this origin merely lags.
 func (r *Replica) isPlaylistAhead(entry replication.Entry, cached *cache.Rendition) bool {
-	return entry.IsPlaylistAhead(replication.DescribeSegment(cached.Head()), r.options.Cache.Limits().ListedSegments)
+	return entry.IsPlaylistAhead(replication.DescribeSegment(cached.Head()), r.options.Cache.Limits().ListedSegments) && !r.isContinuedOnPeer(cached.Head())
+}
+
+// isContinuedOnPeer reports whether a peer holds the record that follows head in its epoch, and no grant of this origin has skipped it.
+// The later epoch then continues what this origin's viewers have seen, and repeats none of it.
+func (r *Replica) isContinuedOnPeer(head *segment.Segment) bool {
+	stream := r.streams[head.Stream]
+	if stream == nil || stream.skip.position != nil {
+		return false
+	}
+	for _, inventory := range stream.peerInventories {
+		if slices.ContainsFunc(inventory.Renditions[head.Rendition].Entries, func(entry replication.Entry) bool { return entry.MSN == head.MSN+1 && entry.Epoch == head.Epoch }) {
+			return true
+		}
+	}
+	return false
 }
 
 // skipToLiveEdge makes added, which is in the cache, the head if it is a playlist ahead. A recovery lists from the live edge anyway.

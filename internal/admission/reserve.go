@@ -2,6 +2,10 @@ package admission
 
 import "math"
 
+// measuredReserveRatio multiplies a measured reserve. The excess fits in the slack above it, and covers the error of the
+// measurement. A configured limit has no slack.
+const measuredReserveRatio = 1.25
+
 // Resources is an amount of each resource that limits a node: its viewer count, its link's bytes a second, and its CPU's work a second.
 type Resources struct{ ViewerCount, ByteRate, WorkRate float64 }
 
@@ -17,15 +21,13 @@ func (c *Controller) GetReserve() Resources {
 		measured = &capacity{linkRate: math.Inf(1), workRate: math.Inf(1)}
 	}
 	join, watching := limits.getJoinPriority(), limits.getWatchingPriority()
-	reserve := Resources{math.Inf(1), math.Inf(1), (watching.measuredShare - join.measuredShare) * measured.workRate}
+	reserve := Resources{math.Inf(1), math.Inf(1), measuredReserveRatio * (watching.measuredShare - join.measuredShare) * measured.workRate}
 	if limits.MaxViewers > 0 {
 		reserve.ViewerCount = math.Ceil(float64(limits.MaxViewers) * (watching.countFactor - join.countFactor))
 	}
-	computeByteLimit := func(priority priority) float64 {
-		return min(priority.rateFactor*convertBitRate(limits.MaxBitsPerSecond), priority.measuredShare*measured.linkRate)
-	}
-	if joinLimit := computeByteLimit(join); !math.IsInf(joinLimit, 1) {
-		reserve.ByteRate = computeByteLimit(watching) - joinLimit
+	configuredRate := convertBitRate(limits.MaxBitsPerSecond)
+	if joinLimit := min(join.rateFactor*configuredRate, join.measuredShare*measured.linkRate); !math.IsInf(joinLimit, 1) {
+		reserve.ByteRate = min(watching.rateFactor*configuredRate-joinLimit, measuredReserveRatio*(watching.measuredShare*measured.linkRate-joinLimit))
 	}
 	return reserve
 }

@@ -24,6 +24,9 @@ func TestReserveIsWhatArrivalsMayAddToTheJoinLimit(t *testing.T) {
 		for c.AdmitWatching(Claim{Demand: demand}) {
 			arrivalCount++
 		}
+		if test.limits.IsMeasured {
+			actual /= measuredReserveRatio
+		}
 		if !(math.Abs(actual-arrivalCount) <= 1) {
 			t.Errorf("%s: expected a reserve for %v viewers, got %v", name, arrivalCount, actual)
 		}

@@ -16,7 +16,7 @@ func TestEdgeWithoutALimitAdmitsAndReportsWhatLimitedEdgesCanTakeOver(t *testing
 		table.SetOwnReserve(edge.Name, admission.Resources{ViewerCount: 2, ByteRate: math.Inf(1), WorkRate: math.Inf(1)}, f.now)
 	}
 	f.handler.ExchangeLoads(table, f.now)
-	for expected := 5; expected > 0; expected-- {
+	for expected := 4; expected > 0; expected-- {
 		if actual := f.handler.GetStatus(f.now).Headroom; actual != expected {
 			t.Fatalf("expected a headroom of %d, got %d", expected, actual)
 		}

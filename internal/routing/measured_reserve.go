@@ -11,9 +11,6 @@ import (
 // must limit itself. Each edge reports its reserve as resources and not as viewers, because the edges' viewers differ in their rates.
 
 const (
-	// measuredReserveRatio is the most viewers that an edge admits for each one that fits in the others' reserves. The excess
-	// fits in the slack above those reserves, and covers the error of their measurement.
-	measuredReserveRatio = 1.25
 	// maxReserveReporterCount bounds the traffic of the reports, which reach every edge. The reserves of that many edges
 	// cover one that is 18 times as large as they are.
 	maxReserveReporterCount = 64
@@ -64,7 +61,7 @@ func (t *Table) computeCoveredCount(s *snapshot, demand admission.Resources) int
 	if !(reserveCount < math.MaxUint16) {
 		return 0
 	}
-	return max(int(measuredReserveRatio*reserveCount), 1)
+	return max(int(reserveCount), 1)
 }
 
 // LimitJoinRoom returns load.JoinRoom, lowered so that the other edges could take over all viewers of this one.

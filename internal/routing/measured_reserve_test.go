@@ -12,9 +12,9 @@ import (
 
 const testByteRate = 500_000
 
-// describeLinkReserve returns the reserve of an edge whose link could take over viewerCount viewers of testByteRate.
+// describeLinkReserve returns the reserve of an edge whose link could take over viewerCount viewers of testByteRate, with the slack of a measurement.
 func describeLinkReserve(viewerCount float64) admission.Resources {
-	return admission.Resources{ViewerCount: math.Inf(1), ByteRate: viewerCount * testByteRate, WorkRate: math.Inf(1)}
+	return admission.Resources{ViewerCount: math.Inf(1), ByteRate: 1.25 * viewerCount * testByteRate, WorkRate: math.Inf(1)}
 }
 
 // newUnequalNetwork returns the edge "0" with 30 viewers of testByteRate and room for 110 more, beside others that report load and reserve.
@@ -46,7 +46,7 @@ func TestLargeEdgeAdmitsOnlyWhatTheOthersCanTakeOver(t *testing.T) {
 		"Equal":           {newUnequalNetwork(load, describeLinkReserve(140), true, "a", "a"), 110},
 		"Configured":      {newUnequalNetwork(load, reserve, false, "a", "a"), 110},
 		"Failed":          {newUnequalNetwork(Load{}, reserve, true, "a", "a"), 110},
-		"OnlyOneHasLimit": {newUnequalNetwork(load, admission.Resources{ViewerCount: 40, ByteRate: math.Inf(1), WorkRate: math.Inf(1)}, true, "a", "a"), 20},
+		"OnlyOneHasLimit": {newUnequalNetwork(load, admission.Resources{ViewerCount: 40, ByteRate: math.Inf(1), WorkRate: math.Inf(1)}, true, "a", "a"), 10},
 		"PreviousRelease": {newUnequalNetwork(load, admission.Resources{}, true, "a", "a"), 110},
 	} {
 		router := test.network.routers["0"]

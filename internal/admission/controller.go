@@ -41,6 +41,8 @@ type Controller struct {
 	receipts byteLog
 	// unconfirmedRate is the sum of the arguments of AddUnconfirmedRate.
 	unconfirmedRate atomic.Int64
+	// hasLowestOverLimit is true from when AdmitLowest exceeds the configured rate until MustStepDown finds it kept.
+	hasLowestOverLimit atomic.Bool
 	// Only Tick uses estimator.
 	estimator estimator
 }
@@ -86,18 +88,38 @@ func (c *Controller) AdmitWatching(claim Claim) bool {
 }
 
 // AdmitLowest reserves claim, that of a lowest rendition, for a watching session that fits on no edge. The measured capacity
-// need only suffice for all sessions at that demand, because a node that becomes late steps its sessions down.
+// need only suffice for all sessions at that demand, because a node that becomes late steps its sessions down. So does MustStepDown under a configured rate.
 // It need not even do that for a session that wasMoved by this node, and would have been served had it stayed.
 func (c *Controller) AdmitLowest(claim Claim, wasMoved bool) bool {
 	limits, count := c.limits.Load(), float64(c.reserved.count.Load()+1)
-	if !limits.IsMeasured || !wasMoved && c.capacity.Load().computeUtilization(Demand{count * claim.Demand.ByteRate, count * claim.Demand.RequestRate}) > switchShare {
+	if !limits.IsMeasured && limits.MaxBitsPerSecond == 0 || limits.IsMeasured && !wasMoved && c.capacity.Load().computeUtilization(Demand{count * claim.Demand.ByteRate, count * claim.Demand.RequestRate}) > switchShare {
 		return false
 	}
-	fits := limits.countRoom(c.reserved.replaceClaim(nil, &claim), claim.Demand, limits.getWatchingPriority()) >= 0
-	if !fits {
+	reserved := c.reserved.replaceClaim(nil, &claim)
+	if limits.countRoom(reserved, claim.Demand, limits.getWatchingPriority()) >= 0 {
+		return true
+	}
+	reserved.watching.ByteRate -= float64(c.reserved.excessUnits.Load()) / unitsPerOne
+	fits := limits.countRoom(reserved, claim.Demand, limits.getWatchingPriority()) >= 0
+	if fits {
+		c.hasLowestOverLimit.Store(true)
+	} else {
 		c.Release(claim)
 	}
 	return fits
+}
+
+// MustStepDown reports whether AdmitLowest has exceeded the configured rate, so that a session must give up its Claim.ExcessRate.
+func (c *Controller) MustStepDown() bool {
+	if !c.hasLowestOverLimit.Load() || !c.hasLowestOverLimit.Swap(false) {
+		return false
+	}
+	limits := c.limits.Load()
+	isExceeded := c.reserved.load().sumDemand().ByteRate > convertBitRate(limits.MaxBitsPerSecond)*limits.getWatchingPriority().rateFactor
+	if isExceeded {
+		c.hasLowestOverLimit.Store(true)
+	}
+	return isExceeded
 }
 
 // AdmitSwitch replaces previous by the higher claim, if that fits. isStarting is true for a player that has not filled its buffer.

@@ -33,6 +33,8 @@ type Claim struct {
 	IsJoining bool
 	// ReclaimableRate is the part of Demand.ByteRate that the session gives up if arriving viewers need it. See IsReserveExceeded.
 	ReclaimableRate float64
+	// ExcessRate is what a step down to the lowest rendition would save. Only AdmitLowest relies on it.
+	ExcessRate float64
 }
 
 // totals is the sum of the claims. watching includes the fixed demand.
@@ -55,8 +57,8 @@ func (t totals) isSurging() bool { return 10*t.joining.ByteRate > t.watching.Byt
 type reservations struct {
 	count                    atomic.Int64
 	joining, watching, fixed atomicDemand
-	// reclaimableUnits sums Claim.ReclaimableRate.
-	reclaimableUnits atomic.Int64
+	// reclaimableUnits sums Claim.ReclaimableRate, and excessUnits Claim.ExcessRate.
+	reclaimableUnits, excessUnits atomic.Int64
 }
 
 // replaceClaim removes previous and adds claim, either of which may be nil, and returns totals that include the change.
@@ -73,6 +75,9 @@ func (r *reservations) replaceClaim(previous, claim *Claim) totals {
 			watching.addDemand(changed.Demand, sign)
 		}
 		countChange += sign
+		if changed.ExcessRate > 0 {
+			r.excessUnits.Add(sign * int64(changed.ExcessRate*unitsPerOne))
+		}
 		if changed.ReclaimableRate > 0 {
 			r.reclaimableUnits.Add(sign * int64(changed.ReclaimableRate*unitsPerOne))
 		}

@@ -81,14 +81,14 @@ func (s *Session) selectRendition(media *Media, now time.Time) bool {
 		s.table.controller.UpdateClaim(s.claim, claim)
 		s.claim = claim
 	}
-	s.updateReclaimableRate(isLowest)
+	s.updateReclaimableRate(media, isLowest)
 	s.reserved, s.replacedAt, s.hasOnlyLowest = *media, time.Time{}, false
 	return true
 }
 
 // updateReclaimableRate offers borrowedRate to arriving viewers while the session could play a lower variant. It steps down only
 // once they need that, because a player avoids a variant that has failed, and may end if it is refused the other one.
-func (s *Session) updateReclaimableRate(isLowest bool) {
+func (s *Session) updateReclaimableRate(media *Media, isLowest bool) {
 	if s.borrowedRate > 0 && s.table.controller.HasRoomForSwitch(admission.Demand{}) {
 		s.borrowedRate = 0
 	}
@@ -96,9 +96,25 @@ func (s *Session) updateReclaimableRate(isLowest bool) {
 	if claim.ReclaimableRate = s.borrowedRate; isLowest {
 		claim.ReclaimableRate = 0
 	}
+	excessRate := max(claim.Demand.ByteRate-media.MinDemand.ByteRate, 0)
+	if isLowest || s.hasFixedRendition.Load() {
+		excessRate = 0
+	}
+	if math.Abs(excessRate-claim.ExcessRate) > rateTolerance*excessRate {
+		claim.ExcessRate = excessRate
+	}
 	if claim != s.claim {
 		s.table.controller.UpdateClaim(s.claim, claim)
 		s.claim = claim
+	}
+}
+
+// yieldExcessRate takes a request for the playlist of media. It lowers the claim at once, so that no more sessions step down than necessary.
+func (s *Session) yieldExcessRate(media *Media) {
+	if media.IsVariant && s.claim.ExcessRate > 0 && s.table.controller.MustStepDown() {
+		claim := admission.Claim{Demand: media.MinDemand}
+		s.table.controller.UpdateClaim(s.claim, claim)
+		s.claim, s.hasOnlyLowest, s.borrowedRate = claim, true, 0
 	}
 }
 

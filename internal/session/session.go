@@ -107,6 +107,7 @@ func (s *Session) RequestPlaylist(media *Media, now time.Time) admission.Verdict
 		s.reserved = *media
 		return admission.RefuseFull
 	}
+	s.yieldExcessRate(media)
 	switch {
 	case s.selectRendition(media, now):
 		s.recordOpenedRendition(media.Rendition)

@@ -9,6 +9,6 @@
 **Fix.** The verdict on a segment of parts that is over two target durations late waits for the next segment. If another encoder began that one over 1.5 segments later, the time between is an outage, and the delay runs from its end.
 A standby that uploaded all along excuses nothing.
 
-**Limits.** A session that ends between the two segments still counts the wait as the relay's. The figure "upload to listing" includes the outage.
+**Limit.** A session that ended between the two segments was [N265](n265-session-ends-after-open-segment.md). The figure "upload to listing" includes the outage.
 
 **Test.** `TestSegmentThatStayedOpenIsJudgedByTheNextUpload` in `internal/loadgen/viewer`. The reproduction passes.

@@ -22,6 +22,15 @@ func (h *history) mayHaveStayedOpen(listed *entry, verified *verifiedSegment, de
 	return !listed.isPart && verified.info.PartSize > 0 && delay > 2*h.viewer.targetDuration && !h.failoverTime.After(h.lastArrival)
 }
 
+// getUnjudgedStart returns the time from which only the next segment shows the cause of a wait: the upload time of
+// h.deferred, or else the end of the buffer. A session that was to end after that time waits for the segment.
+func (h *history) getUnjudgedStart() time.Time {
+	if h.deferred != nil && h.deferred.sample.UploadStart.Before(h.bufferEnd) {
+		return h.deferred.sample.UploadStart
+	}
+	return h.bufferEnd
+}
+
 // resolveDeferredSegment records h.deferred, if any. next is the following video segment, which lasts duration, or nil.
 func (h *history) resolveDeferredSegment(next *verifiedSegment, duration time.Duration) {
 	deferred := h.deferred

@@ -19,7 +19,7 @@ func (v *viewer) reloadPlaylist(t *track) error {
 		url = t.finalURL
 	}
 	if v.video.positioned && v.failureCount == 0 && !(v.video.needsAlignment && v.video.playlist == nil) {
-		v.idle.Store(&segmentPosition{v.video.rendition, v.video.nextMSN, v.history.bufferEnd})
+		v.idle.Store(&segmentPosition{v.video.rendition, v.video.nextMSN, v.history.getUnjudgedStart()})
 		defer v.idle.Store(nil)
 	}
 	if t.needsPreload() {

@@ -65,7 +65,8 @@ type viewer struct {
 type segmentPosition struct {
 	rendition *renditionState
 	msn       int64
-	bufferEnd time.Time
+	// unjudgedStart is the result of history.getUnjudgedStart.
+	unjudgedStart time.Time
 }
 
 func newViewer(load *Load, profile viewerProfile, random *rand.Rand) *viewer {
@@ -99,7 +100,7 @@ func (v *viewer) runSession() (isLastSession bool) {
 	defer v.client.Close()
 	abortIfComplete := func() {
 		waiting := v.idle.Load()
-		if v.profile.slow || waiting != nil && !v.load.awaitsStallCause(waiting.bufferEnd) && waiting.rendition.countListedBefore(waiting.msn, v.load.stopTime) == 0 {
+		if v.profile.slow || waiting != nil && !v.load.awaitsStallCause(waiting.unjudgedStart) && waiting.rendition.countListedBefore(waiting.msn, v.load.stopTime) == 0 {
 			abort()
 		}
 	}
@@ -166,9 +167,9 @@ func (v *viewer) findEndTime(leaveTime time.Time) (endTime time.Time, over bool)
 	}
 	caughtUp := v.video.positioned && v.video.rendition.countListedBefore(v.video.nextMSN, endTime) == 0
 	// Only the next segment or EXT-X-ENDLIST shows whether the encoder has caused a stall.
-	awaitsStallCause := caughtUp && !v.profile.slow && v.history.bufferEnd.Before(endTime)
+	awaitsStallCause := caughtUp && !v.profile.slow && v.history.getUnjudgedStart().Before(endTime)
 	if v.load.running.Err() != nil {
-		awaitsStallCause = v.load.awaitsStallCause(v.history.bufferEnd)
+		awaitsStallCause = v.load.awaitsStallCause(v.history.getUnjudgedStart())
 	}
 	if awaitsStallCause && v.failureCount == 0 && v.ctx.Err() == nil {
 		return endTime, false

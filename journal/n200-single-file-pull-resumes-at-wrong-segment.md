@@ -17,6 +17,10 @@ If that segment was in the encoder's first window and expired in the outage, lis
 
 **Cost.** A variant waits while the server fails for its last published segment, at most until that leaves the playlist. Two more requests if no entry matches.
 
-**Limit.** A cached playlist that lacks two or more published segments at the restart is still taken for a later one. The record holds no offset.
+**Still open.** A cached playlist that lacks two or more published segments at the restart is still taken for a later one, so its window is published again.
+The record holds no offset, and adding one changes a stored format, for which there was no time. `TestResumedSingleFilePullIgnoresAnOlderCachedPlaylist` is expected to fail.
+
+**The report's count.** It named one expired segment when three were missing, because one MSN stands for any number of expired ranges. For a single file it now says "one or more".
+`TestExpiryReportHasARangeOnlyIfTheCountIsKnown` fails without that.
 
 **Test.** `TestResumedSingleFilePullNeitherRepeatsNorOmits` in `internal/ingest/hlspull`; seven of its nine cases fail without the fix. Both of the tester's reproductions pass, and so does that of N178.

@@ -164,7 +164,11 @@ func (f *follower) relayPlaylist(ctx context.Context, fetched response, playlist
 		f.advancedAt = time.Now()
 	}
 	if isResumed && f.cursor.nextMSN > expectedMSN+1 {
-		f.puller.reportError(ctx, fmt.Errorf("segments %d to %d of %s were not published: they expired while the publisher was down", expectedMSN+1, f.cursor.nextMSN-1, f.path))
+		missing := fmt.Sprintf("segments %d to %d", expectedMSN+1, f.cursor.nextMSN-1)
+		if len(ranges) > 0 { // renumberEntries skips one MSN for any number of expired ranges.
+			missing = fmt.Sprintf("one or more segments after segment %d", expectedMSN)
+		}
+		f.puller.reportError(ctx, fmt.Errorf("%s of %s were not published: they expired while the publisher was down", missing, f.path))
 	} else if f.text != nil && (result == progressRestarts || f.cursor.nextMSN != expectedMSN || f.media.EndList) {
 		// A restarted encoder writes new files under the old names.
 		f.puller.reportError(ctx, f.runUploads(f.getTimeout()))

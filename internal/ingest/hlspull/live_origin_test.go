@@ -25,6 +25,7 @@ type timedRecorder struct {
 	startedAt time.Time
 	mu        sync.Mutex
 	uploads   []timedUpload
+	problems  []string
 }
 
 func (r *timedRecorder) Upload(path string, data []byte) error {
@@ -34,7 +35,12 @@ func (r *timedRecorder) Upload(path string, data []byte) error {
 	return nil
 }
 
-func (r *timedRecorder) ReportProblem(string)  {}
+func (r *timedRecorder) ReportProblem(message string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.problems = append(r.problems, message)
+}
+
 func (r *timedRecorder) GetMaxFileSize() int64 { return 100 }
 
 // pullOnVirtualTime pulls sourcePath for duration. getBody returns the origin's response, or "" for 404.
@@ -52,7 +58,12 @@ func resumeOnVirtualTime(t *testing.T, sourcePath string, published map[string]s
 }
 
 // resumeFromRecords is pullOnVirtualTime with Options.PublishedRecords.
-func resumeFromRecords(t *testing.T, sourcePath string, records map[string]*segment.Record, duration time.Duration, getBody func(*http.Request, time.Duration) string) (uploads []timedUpload) {
+func resumeFromRecords(t *testing.T, sourcePath string, records map[string]*segment.Record, duration time.Duration, getBody func(*http.Request, time.Duration) string) []timedUpload {
+	return recordPull(t, sourcePath, records, duration, getBody).uploads
+}
+
+// recordPull is resumeFromRecords, but also returns the reported problems.
+func recordPull(t *testing.T, sourcePath string, records map[string]*segment.Record, duration time.Duration, getBody func(*http.Request, time.Duration) string) (recorder *timedRecorder) {
 	synctest.Test(t, func(t *testing.T) {
 		var network memorynetwork.Network
 		listener, output := network.Listen(), &timedRecorder{startedAt: time.Now()}
@@ -74,9 +85,9 @@ func resumeFromRecords(t *testing.T, sourcePath string, records map[string]*segm
 		ctx, cancel := context.WithTimeout(t.Context(), duration)
 		defer cancel()
 		runWithClient(ctx, Options{Source: source, PublishedRecords: records}, output, client)
-		uploads = output.uploads
+		recorder = output
 	})
-	return uploads
+	return recorder
 }
 
 // formatLivePlaylist lists three segments of 1 s, of which the newest has the number 100 at elapsed 0.

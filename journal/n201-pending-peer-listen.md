@@ -12,6 +12,8 @@ The rest of [N186](n186-reloaded-peer-listen.md).
 
 **Cost.** Children now move to the new address at the reload, and so reconnect once more.
 
-**Limit.** An address that cannot be bound, such as a wildcard with the present port, stays closed until the restart, with a warning in the log.
+**Still open.** An address that cannot be bound, such as a wildcard with the present port, stays closed until the restart, with a warning in the log.
+A port of another process cannot be opened at all. For the wildcard, the node would have to replace its listener, and restore it after a failure; there was no time to try that.
+`TestReloadedWildcardPeerListenAnswersAtThePresentPort` is expected to fail.
 
 **Test.** `TestReloadedPeerListenAnswersBeforeTheRestart` in `internal/node`. The tester's reproduction passes. So do that of N186, and that of N242, another tester's find of the same bug with an edge that restarts.

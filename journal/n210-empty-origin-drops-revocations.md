@@ -11,7 +11,10 @@ It asks the edges until all recipients have answered, so the problem also appear
 
 **Cost.** Until then, edges that start answer 503 to viewers with a JWT. Running edges are unaffected. In a cluster that never had a revocation, a stolen credential of one of the first 16 nodes can cause that wait when all origins start together.
 
-**Limits.** If no edge with the rule runs when the empty origin starts, the origin completes, and only the problem shows the loss. An origin that restarts after some of the revocations were repeated no longer counts as empty.
+**Limit.** If no edge with the rule runs when the empty origin starts, the origin completes, and only the problem shows the loss. No fix is possible: every copy of the rule is then lost or unreachable, as in a new cluster whose origin must start first.
+
+**Still open.** An origin that restarts after only some of the revocations were repeated, or after a new one, no longer counts as empty. The problem disappears, and an edge with an empty disk admits the other subjects.
+A fix must store that state on disk, for which there was no time. `TestRestartedOriginStillWaitsForRevocationsThatWereNotRepeated` is expected to fail.
 
 **Protocol.** A node's report has the new member `revocation_holders`, which older programs ignore.
 

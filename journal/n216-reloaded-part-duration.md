@@ -10,4 +10,4 @@
 
 **Cost.** `status --check` fails while the change is pending, as for any such key.
 
-**Test.** `TestReloadedPartDurationNeedsARestartUntilTheEncoderReconnects` in `internal/publisher`. The tester's reproduction passes, also with a reconnection.
+**Test.** `TestReloadedPartDurationNeedsARestartUntilTheEncoderReconnects` in `internal/publisher`. It fails without the fix's calls in `connection.go`. The tester's reproduction passes, also with a reconnection.

@@ -11,6 +11,8 @@ The four segments before the discontinuity were published with the new file, wit
 
 **Cost.** None in requests. One copy of those files for each rendition.
 
-**Limit.** The pull has no copy for a new stream's first three segments, or for segments between two discontinuities that it both missed. They get the server's present file, as a player of that server does.
+**Still open.** The pull has no copy for a new stream's first three segments, or for segments between two discontinuities that it both missed. They get the server's present file, as a player of that server does.
+The right file cannot be obtained, and nothing shows that the server overwrote it. Omitting such segments would drop good media of every server that keeps its files, and was not tried.
+`TestNewStreamPublishesNoSegmentWithALaterKey` shows the first case, and is expected to fail.
 
 **Test.** `TestBacklogBeforeARestartKeepsItsKeyAndSection` in `internal/ingest/hlspull`. The reproduction passes for keys and sections, for both kinds of outage, and with segments that expire in it.

@@ -13,6 +13,7 @@ The operator then replaced the other origin's disk, and the audience figures fel
 **Cost.** Such an origin retries for 1 s before it is ready without the other, so that those watches can arrive.
 
 **Limit.** An origin that nothing reaches, or whose children all use it, cannot tell a block in both directions from an origin that is down.
+No fix is possible: it receives the same in both cases, and it must become ready while the other origin is down.
 
 **Test.** `TestReplacedOriginIsNotReadyWhileItCannotReachTheRunningOrigin` in `internal/node`. The tester's reproduction waits for the readiness that no longer comes.
 In a copy that polls `/readyz` instead, which nobody else has checked, it never succeeded in 15 s, and `status` had the problem. Without the block, all 21 sessions remained.

@@ -8,6 +8,7 @@
 
 **Fix.** That entry now gets its own encoder's section.
 
-**Cost.** None.
+**Still open.** If the second encoder's first playlists arrive between two variants' uploads of one segment, that segment precedes the apparent restart in one variant and follows it in the other, and each gets a gap.
+Avoiding it means delaying every restart by a segment, until the first encoder is overdue, which was not tried.
 
-**Test.** `TestSegmentThatWaitsForASecondEncodersSectionIsPublished` in `internal/ingest/hlspush`. One run of the reproduction passed, which proves little for a race.
+**Test.** `TestSegmentThatWaitsForASecondEncodersSectionIsPublished` in `internal/ingest/hlspush`. The expected failure is `TestSecondEncoderBetweenTwoVariantsOfTheFirstCausesNoGap`. The reproduction, which is a race, failed in one of two runs.

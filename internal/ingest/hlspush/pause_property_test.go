@@ -150,6 +150,16 @@ func (f *fixture) expectOneEncoderAtTheEnd(settings pausedOverlap, segmentCount 
 
 const pauseSeedCount = 12
 
+// checkSeeds runs check for each seed. sequence gives each test its own random numbers.
+func checkSeeds(t *testing.T, sequence uint64, check func(t *testing.T, seed uint64, random *rand.Rand)) {
+	for seed := range uint64(pauseSeedCount) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			check(t, seed, rand.New(rand.NewPCG(seed, sequence)))
+		})
+	}
+}
+
 func TestPauseGivesNeitherOfTwoEncodersTheOthersSection(t *testing.T) {
 	for _, paused := range []string{"x", "y", "publisher"} {
 		for seed := range uint64(pauseSeedCount) {
@@ -166,80 +176,60 @@ func TestPauseGivesNeitherOfTwoEncodersTheOthersSection(t *testing.T) {
 }
 
 func TestEncoderThatStaysBehindAfterAPauseGetsNoOtherSection(t *testing.T) {
-	for seed := range uint64(pauseSeedCount) {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			t.Parallel()
-			random := rand.New(rand.NewPCG(seed, 1))
-			settings := drawPausedOverlap(random, "x")
-			settings.burstInterval = time.Second
-			f := runPausedOverlap(t, settings, random)
-			f.expectProblem("two encoders")
-		})
-	}
+	checkSeeds(t, 1, func(t *testing.T, _ uint64, random *rand.Rand) {
+		settings := drawPausedOverlap(random, "x")
+		settings.burstInterval = time.Second
+		f := runPausedOverlap(t, settings, random)
+		f.expectProblem("two encoders")
+	})
 }
 
 func TestRestartedEncoderIsNotTakenForItsPredecessor(t *testing.T) {
-	for seed := range uint64(pauseSeedCount) {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			t.Parallel()
-			random := rand.New(rand.NewPCG(seed, 2))
-			settings := drawPausedOverlap(random, "")
-			settings.firstStop = settings.secondStart - time.Duration(random.IntN(1000))*time.Millisecond
-			settings.secondFirstNumber = []int{0, int(settings.secondStart/time.Second) + 1}[random.IntN(2)]
-			settings.stop = settings.secondStart + 16*time.Second
-			f := runPausedOverlap(t, settings, random)
-			firstBodies, secondBodies := formatBodies("x", 0, int(settings.firstStop/time.Second)), formatBodies("y", settings.secondFirstNumber, settings.secondFirstNumber+16)
-			for _, name := range []string{"a", "b"} {
-				if actual, expected := strings.NewReplacer("+x", "", "+y", "").Replace(f.describe(name)), strings.ReplaceAll(firstBodies+" | "+secondBodies, "%", name); actual != expected {
-					t.Errorf("expected %s, got %s", expected, actual)
-				}
+	checkSeeds(t, 2, func(t *testing.T, _ uint64, random *rand.Rand) {
+		settings := drawPausedOverlap(random, "")
+		settings.firstStop = settings.secondStart - time.Duration(random.IntN(1000))*time.Millisecond
+		settings.secondFirstNumber = []int{0, int(settings.secondStart/time.Second) + 1}[random.IntN(2)]
+		settings.stop = settings.secondStart + 16*time.Second
+		f := runPausedOverlap(t, settings, random)
+		firstBodies, secondBodies := formatBodies("x", 0, int(settings.firstStop/time.Second)), formatBodies("y", settings.secondFirstNumber, settings.secondFirstNumber+16)
+		for _, name := range []string{"a", "b"} {
+			if actual, expected := strings.NewReplacer("+x", "", "+y", "").Replace(f.describe(name)), strings.ReplaceAll(firstBodies+" | "+secondBodies, "%", name); actual != expected {
+				t.Errorf("expected %s, got %s", expected, actual)
 			}
-		})
-	}
+		}
+	})
 }
 
 func TestSecondEncoderThatUploadsAtTheSameTimesCostsTheFirstNoSegment(t *testing.T) {
-	for seed := range uint64(pauseSeedCount) {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			t.Parallel()
-			random := rand.New(rand.NewPCG(seed, 4))
-			f := runPausedOverlap(t, pausedOverlap{
-				secondStart: time.Duration(3+random.IntN(3))*time.Second + time.Duration(random.IntN(5)-2)*time.Millisecond, stop: 10 * time.Second,
-				sectionDelay: time.Second - 8*time.Millisecond, bodyDelay: -4 * time.Millisecond, maxJitter: 4 * time.Millisecond, hasDates: random.IntN(2) == 0,
-			}, random)
-			for _, name := range []string{"a", "b"} {
-				own := slices.DeleteFunc(strings.Fields(f.describe(name)), func(word string) bool { return word[0] != 'x' })
-				if expected := strings.ReplaceAll(formatBodies("x", 0, 10), "%", name); strings.Join(own, " ") != expected {
-					t.Errorf("expected %s, got %s", expected, own)
-				}
+	checkSeeds(t, 4, func(t *testing.T, _ uint64, random *rand.Rand) {
+		f := runPausedOverlap(t, pausedOverlap{
+			secondStart: time.Duration(3+random.IntN(3))*time.Second + time.Duration(random.IntN(5)-2)*time.Millisecond, stop: 10 * time.Second,
+			sectionDelay: time.Second - 8*time.Millisecond, bodyDelay: -4 * time.Millisecond, maxJitter: 4 * time.Millisecond, hasDates: random.IntN(2) == 0,
+		}, random)
+		for _, name := range []string{"a", "b"} {
+			own := slices.DeleteFunc(strings.Fields(f.describe(name)), func(word string) bool { return word[0] != 'x' })
+			if expected := strings.ReplaceAll(formatBodies("x", 0, 10), "%", name); strings.Join(own, " ") != expected {
+				t.Errorf("expected %s, got %s", expected, own)
 			}
-		})
-	}
+		}
+	})
 }
 
 func TestEncodersThatStartTogetherGetNoOtherSection(t *testing.T) {
-	for seed := range uint64(pauseSeedCount) {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			t.Parallel()
-			random := rand.New(rand.NewPCG(seed, 3))
-			settings := drawPausedOverlap(random, "")
-			settings.secondStart, settings.stop = time.Duration(random.IntN(3000))*time.Millisecond, 12*time.Second
-			settings.hasEqualSections = seed%3 == 0
-			runPausedOverlap(t, settings, random).expectProblem("two encoders")
-		})
-	}
+	checkSeeds(t, 3, func(t *testing.T, seed uint64, random *rand.Rand) {
+		settings := drawPausedOverlap(random, "")
+		settings.secondStart, settings.stop = time.Duration(random.IntN(3000))*time.Millisecond, 12*time.Second
+		settings.hasEqualSections = seed%3 == 0
+		runPausedOverlap(t, settings, random).expectProblem("two encoders")
+	})
 }
 
 func TestOverlapWithNumbersFromTheClockGivesNoOtherSection(t *testing.T) {
-	for seed := range uint64(pauseSeedCount) {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			t.Parallel()
-			random := rand.New(rand.NewPCG(seed, 5))
-			offset := time.Duration(random.IntN(20)-10) * []time.Duration{time.Millisecond, 50 * time.Millisecond}[seed%2]
-			runPausedOverlap(t, pausedOverlap{
-				secondStart: 6*time.Second + offset, secondFirstNumber: 5 + random.IntN(3), firstStop: 10 * time.Second, stop: 14 * time.Second,
-				sectionDelay: time.Second - 20*time.Millisecond, bodyDelay: time.Duration(random.IntN(2)*2-1) * time.Millisecond, maxJitter: 10 * time.Millisecond,
-			}, random)
-		})
-	}
+	checkSeeds(t, 5, func(t *testing.T, seed uint64, random *rand.Rand) {
+		offset := time.Duration(random.IntN(20)-10) * []time.Duration{time.Millisecond, 50 * time.Millisecond}[seed%2]
+		runPausedOverlap(t, pausedOverlap{
+			secondStart: 6*time.Second + offset, secondFirstNumber: 5 + random.IntN(3), firstStop: 10 * time.Second, stop: 14 * time.Second,
+			sectionDelay: time.Second - 20*time.Millisecond, bodyDelay: time.Duration(random.IntN(2)*2-1) * time.Millisecond, maxJitter: 10 * time.Millisecond,
+		}, random)
+	})
 }

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 // putNumberedRound is putRound with bodies that begin with a movie fragment header. Its number counts the segments of e from 1.
@@ -109,4 +111,28 @@ func TestSegmentThatWaitsForASecondEncodersSectionIsPublished(t *testing.T) {
 	if actual := f.describe("a"); !strings.Contains(actual, "xa6 xa7") {
 		t.Errorf("expected segment 7 after segment 6, got %s", actual)
 	}
+}
+
+func TestSecondEncoderBetweenTwoVariantsOfTheFirstCausesNoGap(t *testing.T) {
+	f := newFixture(t)
+	first := f.startSectionEncoder("x", 0, "a", "b")
+	first.run(7)
+	f.advance(time.Second)
+	first.putBoth("a", 7)
+	f.startSectionEncoder("y", 0, "a", "b").putRound()
+	first.putBoth("b", 7)
+	first.next++
+	first.run(3)
+	f.expectMatchingResources()
+	var violation error
+	for _, name := range first.renditions {
+		actual := f.describe(name)
+		if !strings.Contains(actual, "x"+name+"7") || !strings.HasSuffix(actual, "x"+name+"10") {
+			t.Errorf("expected the first encoder's segments 7 and 10, got %s", actual)
+		}
+		if strings.Contains(actual, "gap") {
+			violation = fmt.Errorf("rendition %s has a gap although no upload was lost: %s", name, actual)
+		}
+	}
+	testutil.ExpectFailure(t, "N259", violation)
 }

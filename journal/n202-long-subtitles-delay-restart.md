@@ -6,8 +6,8 @@
 
 **Cause.** The old ladder counted as live for 1.5 times the longest target duration of any playlist.
 
-**Fix.** The shortest segments that were on time decide whether a ladder is live. The wait after a replaced section or key uses its own playlist's target duration.
+**Fix.** The shortest segments that were on time decide whether a ladder is live. The wait after a replaced section or key uses its own playlist's target duration. The silent playlists of an earlier run no longer count for any timeout, because seed 1 of the long check of successive broadcasts showed that they delayed a stream's end.
 
 **Cost.** None.
 
-**Test.** `TestLongSubtitlesDoNotDelayARestartWithOtherNames` in `internal/ingest/hlspush`. The reproduction's delay is 0.2 s.
+**Test.** `TestLongSubtitlesDoNotDelayARestartWithOtherNames` and `TestLongSegmentsOfAnEarlierBroadcastDoNotDelayTheEnd` in `internal/ingest/hlspush`. The reproduction's delay is 0.2 s.

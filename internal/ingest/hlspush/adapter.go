@@ -306,11 +306,13 @@ func (a *Adapter) listSources() []*source {
 }
 
 // getTargetDuration returns the greatest target duration that the encoder declares, at least 1 s.
-// A playlist without any uploaded segment does not count, so a stray upload cannot change it.
+// A playlist without any uploaded segment does not count, so a stray upload cannot change it. Nor does a silent one of an earlier run.
 func (a *Adapter) getTargetDuration() time.Duration {
 	targetDuration := time.Second
 	for _, owner := range a.sources {
-		if owner.hasPaired {
+		current := owner.getHistory()
+		isFromEarlierRun := current != nil && current.run != nil && current.run != a.newestRun && a.listedAt.Sub(owner.listedAt) > 3*owner.targetDuration
+		if owner.hasPaired && !isFromEarlierRun {
 			targetDuration = max(targetDuration, owner.targetDuration)
 		}
 	}

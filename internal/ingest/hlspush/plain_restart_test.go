@@ -212,3 +212,18 @@ func TestBodyThatOvertakesTheFirstOfARestartIsPublished(t *testing.T) {
 	second.run(2)
 	f.expect(formatBodies("x", 0, 8)+" | "+formatBodies("y", 0, 4), "a")
 }
+
+func TestLongSegmentsOfAnEarlierBroadcastDoNotDelayTheEnd(t *testing.T) {
+	f := newFixture(t)
+	f.put("0.ts", "old")
+	f.put("old.m3u8", "#EXTM3U\n#EXT-X-TARGETDURATION:6\n#EXTINF:6,\n0.ts\n")
+	f.advance(time.Minute)
+	e := f.startEncoder("x", 0, "a", "b")
+	e.run(3)
+	e.renditions = e.renditions[:1]
+	e.run(4)
+	e.putEndList()
+	if !f.adapter.hasEnded {
+		t.Errorf("expected the end 4 s after rendition b has stopped, but the target duration is %s", f.adapter.getTargetDuration())
+	}
+}

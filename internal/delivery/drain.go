@@ -15,9 +15,9 @@ import (
 // A draining edge redirects media playlists, but most players ask it again on every reload. Each is moved
 // for good by what it reacts to. See journal/single-host-players.md.
 const (
-	// redirectPeriod is how long every player is redirected. Scripts in a browser then fail over when the
-	// listener closes.
-	redirectPeriod = 8 * time.Second
+	// Every player is redirected for redirectPeriod, or for reloadMargin more than the longest target duration. Scripts in
+	// a browser then fail over when the listener closes.
+	redirectPeriod, reloadMargin = 8 * time.Second, 2 * time.Second
 	// backupTimeout is how long a drain waits for a healthy edge. The report of one that has just started lags.
 	backupTimeout = 2 * time.Second
 	// maxReloadIntervalMultiple bounds the time between a player's reloads, in target durations.
@@ -43,7 +43,7 @@ func (h *Handler) Drain(ctx context.Context) {
 		now, settings := time.Now(), h.settings.Load()
 		if exists, canRedirect := h.router.HasHealthyEdge(); !exists {
 			backupMissedAt = now
-		} else if backupFoundAt = now; settings.HasBackupVariants && canRedirect && now.Sub(backupMissedAt) > redirectPeriod {
+		} else if backupFoundAt = now; settings.HasBackupVariants && canRedirect && now.Sub(backupMissedAt) > h.computeRedirectPeriod() {
 			h.drain.hasRedirectPeriodEnded.Store(true)
 		}
 		haveViewersMoved := (h.drain.hasRedirectPeriodEnded.Load() || h.controller.GetStatus().Viewers == 0) && !h.drain.isRequired(now)
@@ -51,6 +51,19 @@ func (h *Handler) Drain(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// computeRedirectPeriod returns the time within which every player reloads, also one that polls once in a target duration.
+func (h *Handler) computeRedirectPeriod() time.Duration {
+	period := redirectPeriod
+	for _, stream := range h.options.Store.Streams() {
+		for _, rendition := range stream.Renditions {
+			if window := rendition.Window(); window != nil && !window.Ended {
+				period = max(period, time.Duration(playlist.GetTargetDuration(window.Segments))*time.Second+reloadMargin)
+			}
+		}
+	}
+	return period
 }
 
 func (d *drainState) isRequired(now time.Time) bool {

@@ -130,7 +130,9 @@ func (e *estimator) buildCapacity(limits *Limits, audience Audience) *capacity {
 // no limit, and the load that a late node must lose. Calls must not overlap.
 func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRate int64, excess Excess) {
 	e, limits, reserved := &c.estimator, c.limits.Load(), c.reserved.load()
-	isEnforced := limits.IsMeasured && reserved.count >= minViewerCount
+	// A node that has recently been late knows that the fault is its own, so it also moves its last few sessions.
+	mayMoveFew := limits.ReserveRatio > 0 && reserved.count > 0 && now.Sub(e.lateAt) < slowRetention
+	isEnforced := limits.IsMeasured && (reserved.count >= minViewerCount || mayMoveFew)
 	audience.IsFallingBehind = audience.IsFallingBehind && isEnforced
 	if audience.IsDistant {
 		c.RecordReceipt(int(usage.BytesAcknowledged-e.usage.BytesAcknowledged), e.tickedAt, now)

@@ -1,0 +1,16 @@
+# N270: an edge whose link had collapsed kept its last nine viewers
+
+**Partly fixed. Found by** an independent tester, which is a model. Release ea79850 has it too.
+
+**Symptom.** 40 adaptive viewers watched on an edge whose link fell to 600 kbit/s, beside two empty edges. Six to nine stayed, and fell over 30 s behind.
+
+**Cause.** Under ten sessions, measurements describe the viewers' own lines, so such an edge was never late. Moving sessions therefore ended the lateness that moved them.
+
+**Fix.** An edge that has other edges, and was late in the last 30 s, can be late with any number of sessions. In two runs, one and three viewers stayed. The first run kept P5, with a worst delay of 3.3 s, and the second had 18.5 s.
+
+A first attempt only let a present lateness continue. It ended while most sessions were inactive during their long downloads, and five to eight stayed.
+
+**Open.** The edge needs four connections with waiting packets to find a queue in its interface, which probably explains the last three viewers. An edge that has under ten viewers at the fault is still never late.
+No fix was tried for either, for lack of time.
+
+**Tests.** `TestLateEdgeMovesItsLastViewersToo` in `internal/delivery`. `TestEdgeWithUnderTenViewersMovesThemWhenItsLinkCollapses` in `internal/session` shows the open part.

@@ -8,9 +8,12 @@
 **Cause.** The players take such variants for copies of one. Shaka Player 5.3.8 groups them in `HlsParser.groupTagsByKey_`, unless content steering has given each a `STABLE-VARIANT-ID`. hls.js 1.7.4 ignores that attribute.
 A 410 or a gap then leaves the player no other variant to switch to.
 
-**Fix.** For JavaScript players and under `/cdn/`, each further variant with the same `BANDWIDTH`, `RESOLUTION`, `FRAME-RATE`, `CODECS` and audio group gets a `BANDWIDTH` that is 1 lower. The first thereby stays the preferred one.
-All four JavaScript players then played on without a freeze, from an edge and through the sample Varnish, in one run each.
+**Fix, for a CDN.** Under `/cdn/`, each further variant with the same `BANDWIDTH`, `RESOLUTION`, `FRAME-RATE`, `CODECS` and audio group gets a `BANDWIDTH` that is 1 lower. The first thereby stays the preferred one.
+All four JavaScript players then played on without a freeze through the sample Varnish, in one run each.
 
-**Cost.** Those playlists differ from the encoder's attribute by 1 bit/s. An edge's other clients get it unchanged, and so does a script that it cannot identify, as over plain HTTP.
+**Cost.** Those playlists differ from the encoder's attribute by 1 bit/s.
 
-**Tests.** `TestIdenticalVariantsGetDistinctBandwidthsOnlyOnRequest` in `internal/playlist`, and `TestScriptsAndCachesGetIdenticalVariantsSeparated` in `internal/delivery`.
+**Open on an edge.** db6364e did the same in a script's join, and the players continued there too. It was undone, because the join's contract is that variants keep the encoder's attributes.
+Adding an attribute that hls.js compares, such as `HDCP-LEVEL=NONE`, would keep them, but separates only a few variants. It was not tried.
+
+**Tests.** `TestIdenticalVariantsGetDistinctBandwidthsOnlyOnRequest` in `internal/playlist`; `TestCachesGetIdenticalVariantsSeparated` and the expected failure `TestScriptCanTellIdenticalVariantsApartOnAnEdge` in `internal/delivery`.

@@ -70,7 +70,6 @@ func (h *Handler) serveJoin(request *transport.Request, streamName, subject stri
 	}
 	source := offer.multivariant
 	if isBrowserScript(request) {
-		options.SeparatesVariants = true
 		source, options.VariantQuery = h.prepareScriptStart(offer, options.ListsParts, claims.backup != 0, now)
 	}
 	body := playlist.RenderMultivariant(source, options)

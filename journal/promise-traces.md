@@ -122,6 +122,51 @@ On real machines, seed 14100 ran again with the same faults, at 0 to 22% steal t
 Eleven deliveries missed a target, one join left its zone, and a session returned late. **Two joins were still refused by an edge with room.** That edge reported 27 Mbit/s 9 s after its partition had ended, 180 after 19 s and 646 after 49 s.
 The 429 had occurred once in two runs, so its absence here shows little. A unit test covers it.
 
+## Seeds 27001 to 27014
+
+These runs started no episode after 60 s. They had four cores of a shared machine, or two where noted. "Shared" means that builds, tests or other clusters ran on the same cores.
+A result names every rule and target that failed.
+
+| Commit | Seed | Cores | Result | Cause |
+|---|---|---|---|---|
+| `ea79850` | 27001, 27004 | 4 | Passed | |
+| `2ab3227` | 27001 | 4 | **Violated** `watching-not-refused`, `no-incident`; missed `refusal-has-cause`, `join-stays-in-zone` | [N192](n192-redirected-viewer-is-refused.md), [N195](n195-oversized-segment-ends-reservation.md), [N198](n198-wait-timed-as-download.md) |
+| `2ab3227`, and that with N192's fix | 27004, twice | 4 | Missed `refusal-has-cause`, `join-stays-in-zone` | N198 |
+| The same with N192's fix | 27001 | 4, shared | **Violated** `six-seconds`, `watching-not-refused`, `no-incident`; missed those two targets, `healthy-delay`, `takeover-delay`, `no-spurious-failover` | N198. The rest began when other clusters started; the checker was then not scheduled for 21 s in all |
+| `659e60e` | 27004, 27005, 27007 | 4, shared | Passed | |
+| | 27001, 27003 | 4, shared | **Violated** `no-stall`; missed `healthy-delay`, `no-spurious-failover`, and in 27001 `edge-crash-delay`, `parent-fault-delay` | Surge |
+| | 27002 | 4, shared | Missed `healthy-delay` | Start |
+| | 27006 | 4, shared | Missed `no-spurious-failover` | One failover under overload, not traced |
+| | 27008 | 4 | **Violated** `viewer-sequence`; missed `no-spurious-failover`, `parent-fault-delay` | [The skip in a split](lead-numbers-jump-during-a-split.md). A regional failed over 30 ms after its shield had left a slow origin, with delays of up to 1.06 s. One edge needed 4 s to catch up after the split |
+| `5c08823` | 27002, 27003 | 4 | Passed | |
+| | 27001 | 4 | **Violated** `no-stall` (2.08 s); missed `healthy-delay`, `no-spurious-failover` | Surge |
+| | 27006 | 4, then 2 | **Violated** `stays-fetchable`, `survives-loss`; missed `healthy-delay`, `takeover-delay`, `no-spurious-failover` | Three relays that restarted empty took over 10 s to catch up, while the checker was not scheduled six times. Probably starvation |
+| | 27004 | 2 | **Violated** `no-stall`, `watching-not-refused`; missed the four delay targets of faults and health, and `no-spurious-failover` | Late from the third second on: too few cores |
+| `2c0aabd` | 27001 | 4 | Missed `healthy-delay` | Start |
+| | 27006 | 4 | **Violated** `no-stall` once (2.47 s); missed `healthy-delay`, `no-spurious-failover` | Surge |
+
+The following runs had two cores, 60 viewers and 30% of the bitrates. The last three rows started no episode after 17 s.
+
+| Commit | Seed | Result | Cause |
+|---|---|---|---|
+| `5e691f9` | 27004, 27006, 27012, 27013, 27014 | Passed | |
+| | 27001 | Missed `parent-fault-delay` | Up to 1.13 s during the drains of an origin and of an edge. Not traced further |
+| | 27009 | Missed `healthy-delay`, `edge-crash-delay` | Start. An edge restarted below a cut-off regional and held a reload, which cost a polling viewer 2.69 s instead of 2.5 |
+| | 27010, 27011 | **Violated** `no-stall`; missed `healthy-delay`, `no-spurious-failover`, and in 27010 `parent-fault-delay` | Delays of just over 2 s under overload, probably the surge |
+| `ea79850` | 27011, twice, shared | **Violated** `no-stall` and missed three targets; missed `healthy-delay` | Not traced |
+| `5e691f9` | 27011, shared with seven clusters | **Violated** P1 to P7, including `one-body-per-number` | See below |
+| | 27011, shared | Missed `healthy-delay` | Not traced |
+
+**Start.** In the first 5 s all viewers connect at once. The two traced viewers needed 0.1 to 0.35 s for each of their first requests, and in one run the checker's own encoder was late.
+
+**Surge.** The delays begin within 2 s of the start of an overload, when the crowd's TLS handshakes share the cores with all nodes and the checker. For seed 27001 the worst delay of that overload was 0.69 s on `ea79850`,
+0.44 s on `2ab3227`, and 2.08 and 1.10 s on later commits, while the rest of the machine was busier. Too few cores is the probable cause, but no run on an idle machine has ruled out a regression.
+
+No run after the three fixes missed `refusal-has-cause`, `join-stays-in-zone` or `returns-to-zone`, or refused a playing variant. The miss of `returns-to-zone` from earlier runs of these seeds did not recur, and was not traced.
+
+**Two bodies under one MSN.** In the most starved run, one origin granted a takeover from a late writer without skipping MSNs, and the other logged no such grant. No fault had been injected into either.
+The publishers' segments shared MSNs until a new grant 21 s later. That happened once, and was not traced.
+
 ## Open
 
 - A partition still lowers the link's estimate.

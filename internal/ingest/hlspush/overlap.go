@@ -257,7 +257,9 @@ func (a *Adapter) mayBeSimultaneous(current *history, stored *file) bool {
 			if owner.path != current.path {
 				isRival = slices.Contains(first.entries[0].initPaths, stored.path) && other.startedAt.Sub(current.process.first.startedAt).Abs() <= 2*duration
 			}
-			hasTwoBodies := other.process == current.process && slices.ContainsFunc(first.listNewestBodies(&a.files), isReplacement)
+			hasTwoBodies := other.process == current.process && slices.ContainsFunc(first.listNewestBodies(&a.files), func(body *file) bool {
+				return isReplacement(body) && !body.replacedAt.Before(stored.startedAt) // A process that had died sent none after stored.
+			})
 			current.process.hasAmbiguousFiles = current.process.hasAmbiguousFiles || isRival || hasTwoBodies
 		}
 	}

@@ -136,3 +136,15 @@ func TestSecondEncoderBetweenTwoVariantsOfTheFirstCausesNoGap(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, "N259", violation)
 }
+
+func TestRestartBeforeTheFirstPlaylistIsNoSecondEncoder(t *testing.T) {
+	f := newFixture(t)
+	f.startSectionEncoder("x", 0, "a").putBody("a", 0)
+	f.advance(100 * time.Millisecond)
+	second := f.startSectionEncoder("y", 0, "a")
+	f.advance(600 * time.Millisecond)
+	second.putRound()
+	second.run(3)
+	f.expectMatchingResources()
+	f.expect(formatBodies("y", 0, 4), "a")
+}

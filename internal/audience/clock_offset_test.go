@@ -53,8 +53,10 @@ func TestSessionLimitEndsOneOfTwoSimultaneousSessionsDespiteAClockOffset(t *test
 	testutil.Must(t, checkOlderSessionEnds(0, 10*time.Millisecond))
 	for _, clockOffset := range []time.Duration{-2 * time.Second, 200 * time.Millisecond, maxClockError, 2 * time.Second} {
 		for joinInterval := 10 * time.Millisecond; joinInterval < maxClockError; joinInterval += 30 * time.Millisecond {
-			if rules, _ := simulateTwoJoins(clockOffset, joinInterval); len(rules) != 1 {
-				t.Errorf("clockOffset %v, joinInterval %v: expected 1 rule, got %d", clockOffset, joinInterval, len(rules))
+			// A clockOffset under maxClockError is not detected, and reverses the order of joins that are closer than it.
+			mayEndNewer := joinInterval < clockOffset && clockOffset < maxClockError
+			if rules, isOlderEnded := simulateTwoJoins(clockOffset, joinInterval); len(rules) != 1 || !isOlderEnded && !mayEndNewer {
+				t.Errorf("clockOffset %v, joinInterval %v: expected 1 rule, got %d with isOlderEnded %t", clockOffset, joinInterval, len(rules), isOlderEnded)
 			}
 		}
 	}

@@ -59,11 +59,12 @@ func TestBacklogOfAPausedProcessHasItsDelay(t *testing.T) {
 	client, err := net.Dial("tcp", socket.Addr().String())
 	testutil.Must(t, err)
 	defer client.Close()
-	time.Sleep(minPauseDelay + 100*time.Millisecond)
+	const pauseDuration, minExpectedDelay = 600 * time.Millisecond, 550 * time.Millisecond
+	time.Sleep(pauseDuration)
 	accepted, err := running.Accept()
 	testutil.Must(t, err)
 	defer accepted.Close()
-	if delay := GetQueueDelay(AttachConnection(t.Context(), accepted)); delay < minPauseDelay {
-		t.Errorf("expected a delay of at least %s after the first %s, got %s", minPauseDelay, backlogTimeout, delay)
+	if delay := GetQueueDelay(AttachConnection(t.Context(), accepted)); delay < minExpectedDelay {
+		t.Errorf("expected a delay of at least %s after the first %s, got %s", minExpectedDelay, backlogTimeout, delay)
 	}
 }

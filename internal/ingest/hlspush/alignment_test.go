@@ -53,7 +53,7 @@ func expectOneCleanDiscontinuity(t *testing.T, b *broadcast) {
 			isDatedTakeover := b.hasTakeover && b.settings.hasDates && sealed.Discontinuity
 			repeated := records[index].ProgramDateTime.Add(records[index].Duration).Sub(sealed.ProgramDateTime)
 			// Audio that the writer published ahead of its video repeats from the start of the standby's video segment.
-			if videoDuration := b.listMedia("a")[0].Duration; isDatedTakeover && name == "audio" && videoDuration > sealed.Duration*3/2 && repeated < 2*videoDuration {
+			if videoDuration := b.listMedia("a")[0].Duration; isDatedTakeover && name == "audio" && videoDuration > sealed.Duration*3/2 && repeated < videoDuration+sealed.Duration {
 				continue
 			}
 			if !sealed.ProgramDateTime.After(records[index].ProgramDateTime) {

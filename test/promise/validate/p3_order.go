@@ -67,6 +67,11 @@ func (x *index) isSkipOfSplit(previous, next *history.Exchange, expectedMSN uint
 	if next.MSN <= expectedMSN || !x.hasSplit(previous.End, next.End) {
 		return false
 	}
+	before, after := x.published[previous.Track][previous.MSN], x.published[next.Track][next.MSN]
+	if before != nil && after != nil && !before.isForked && !after.isForked && before.hasSequence && after.hasSequence &&
+		before.entry.DiscontinuitySequence == after.entry.DiscontinuitySequence {
+		return false // A takeover adds a discontinuity.
+	}
 	for msn, found := range x.published[next.Track] {
 		if listedAt, isListed := found.listedAt[next.Node]; isListed && listedAt <= next.End && msn < next.MSN && (msn >= expectedMSN || msn+history.WindowLength >= next.MSN) {
 			return false

@@ -9,6 +9,8 @@
 **Fix.** If its own media was punctual before and after that moment, the standby uses that timeline, less 0.1 s. One side alone would take a pause of the source, or a burst, for lateness.
 The writer's arrival times now come from the origin that has its newest segment, and not from the last grant, which may lack them. Of about 200 further takeovers, one repeated more than 1.1 s.
 
+At first that applied to RTMP, SRT and fMP4 too. A muxer's usual batches then looked like lateness, the standby started up to 0.5 s late, and `TestStandbyConnectionTakesOver` failed in 3 of 20 runs, against none without the rule. It now applies only to HLS.
+
 **Cost.** The two kinds of lateness can no longer cancel each other by chance. Three of those takeovers omitted 0.12, 0.39 and 0.48 s. The first is within the tolerance for jitter, and the others were not traced.
 
 **Still open.**

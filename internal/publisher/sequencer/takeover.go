@@ -55,7 +55,8 @@ func (s *Sequencer) prepareTakeover(previous *segment.Record, grant Grant, now t
 	run, start := locateArrivalTime(leading, shownUntil)
 	if shownUntil.Equal(lastVideoAt) {
 		head := s.findLastHead(previous.Epoch, leadingType)
-		if len(grant.Arrivals[head.Rendition]) > 0 { // Only those show whether the writer was late too.
+		// Only the arrivals show whether the writer was late too. Joined parts would omit what a muxer's usual batches make look late.
+		if len(grant.Arrivals[head.Rendition]) > 0 && run.JoinParts == nil {
 			start += measureOwnLateness(leading, run, start, shownUntil)
 		}
 		lateness := s.measureWriterLateness(head, grant, leading, run, start)

@@ -29,7 +29,15 @@ type epochState struct {
 // NeedsEpoch reports whether the caller should claim the stream and call Seal.
 // A standby whose encoder stopped does not claim it.
 func (s *Sequencer) NeedsEpoch(now time.Time) bool {
-	return s.isEndDue(now) || (s.isWriter || s.IsSupplied(now)) && len(s.listQueuedTracks()) > 0
+	return s.isEndDue(now) || (s.isWriter || s.IsSupplied(now) && !s.lacksAudioAndVideo()) && len(s.listQueuedTracks()) > 0
+}
+
+// lacksAudioAndVideo reports whether the encoder has declared audio or video, and has never supplied any. Its subtitles
+// alone must not take the stream from another publisher.
+func (s *Sequencer) lacksAudioAndVideo() bool {
+	return len(s.ListAudioVideoRenditions()) > 0 && !slices.ContainsFunc(s.listTracks(), func(current *track) bool {
+		return current.mediaType.isAudioOrVideo() && (current.suppliedRun != nil || current.head != nil)
+	})
 }
 
 // Suspend records that the claim was refused. Queued media stays available for a takeover.

@@ -68,3 +68,14 @@ func TestTakeoverDoesNotRepeatSubtitlesThatLedTheVideo(t *testing.T) {
 		})
 	}
 }
+
+func TestSubtitlesAloneDoNotClaimTheStream(t *testing.T) {
+	f := newFixture(t)
+	f.Describe(&segment.Multivariant{Entries: append(f.multivariant.Entries, segment.MultivariantEntry{Tag: playlist.TagMedia, Attributes: "TYPE=SUBTITLES", Rendition: "subtitles"})})
+	if f.supplyInRealTime(0, 3, time.Second, "subtitles"); f.NeedsEpoch(f.now) {
+		t.Error("expected no claim while only subtitles have arrived")
+	}
+	if f.supplyInRealTime(4, 4, time.Second, "a"); !f.NeedsEpoch(f.now) {
+		t.Error("expected a claim after the first video")
+	}
+}

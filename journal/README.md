@@ -380,6 +380,7 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [N209: one 503 made the sample nginx drop its only healthy edge](n209-nginx-drops-healthy-edge.md)
 - [N210: a lone origin with an empty disk dropped the revocations](n210-empty-origin-drops-revocations.md)
 - [N211: between the two origins' upgrades, the session limit ended both sessions](n211-mixed-origins-end-both-sessions.md)
+- [N212: a drain ended before a player of long segments had reloaded](n212-drain-misses-players-of-long-segments.md)
 - [N213: Ctrl-C made `load` report missing segments](n213-interrupted-load.md)
 - [N214: after `EXT-X-ENDLIST` within a segment, that segment waited for the grace period](n214-end-list-within-segment.md)
 - [N215: `load` blamed the relay for a session that ended in an encoder outage](n215-load-outage-at-session-end.md)
@@ -407,6 +408,7 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [N237: a replaced origin was ready although it could not reach the other](n237-origin-ready-without-the-other.md)
 - [N238: a second encoder's first upload made the first encoder look restarted](n238-second-encoder-makes-first-look-restarted.md)
 - [N239: after an ended broadcast, the next one waited for the previous writer](n239-ended-writer-keeps-lease.md)
+- [N240: a standby with only subtitles took the stream](n240-subtitles-claim-the-stream.md)
 - [N241: a zone change that only the upper tiers had reloaded refused joins](n241-zones-of-the-upper-tiers.md)
 - [N243: default video.js does not fire `ended` at the end of a broadcast](n243-videojs-never-ends.md)
 - [N244: video.js with parts and separate audio freezes at some edge crashes](n244-videojs-overwrites-its-buffer-at-a-failover.md)
@@ -414,6 +416,8 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [N246: a forwarded viewer was refused although its first edge had room](n246-visited-edge-with-room.md)
 - [N247: after a healed split with relays on both sides, viewers repeated up to 4 s](n247-tiers-subtract-the-stall.md)
 - [N248: under load, a takeover repeated more than a segment, or omitted media](n248-takeover-under-load.md)
+- [N249: arrivals with a high variant locked out the remaining viewers of a failed edge](n249-arrivals-locked-out-by-higher-variants.md)
+- [N250: an edge admitted 1.25 times what a configured reserve could take over](n250-configured-reserve-is-overbooked.md)
 - [N251: the documented HAProxy repeated timed-out reloads on every edge](n251-haproxy-repeats-held-reloads.md)
 - [N252: a confirmed revocation was not yet durable](n252-rename-without-directory-sync.md)
 - [N253: add-nodes replaced a symbolic link to the cluster file](n253-symbolic-link-is-replaced.md)
@@ -426,11 +430,18 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [N260: `load` blamed the relay for the segment within which an encoder crashed](n260-load-blames-relay-for-open-segment.md)
 - [N261: a healthy link counted as slow, and the next takeover took 12 s](n261-healthy-link-counts-as-slow.md)
 - [N262: a standby that caught up omitted a common lag](n262-standby-that-catches-up-omits-media.md)
+- [N263: switches on an edge without a limit exceeded the other edge's reserve](n263-switches-exceed-the-others-reserves.md)
 - [N264: a return to longer segments still replaced a healthy writer](n264-return-to-longer-segments.md)
+- [N265: `load` blamed the relay if the segment that stayed open was a viewer's last](n265-session-ends-after-open-segment.md)
 - [N266: an encoder's burst revived its killed predecessor](n266-burst-revives-killed-encoder.md)
 - [N267: a restarted encoder's first burst lost a segment](n267-first-burst-loses-a-segment.md)
 - [N268: a takeover omitted the last segment of a trailing rendition](n268-takeover-omits-trailing-audio.md)
 - [N269: a stream never ends if its writer is lost during the grace period](n269-writer-lost-in-grace-period.md)
+- [N270: an edge whose link had collapsed kept its last nine viewers](n270-slow-edge-keeps-its-last-viewers.md)
+- [N272: a lagging origin jumped over segments that its peer held](n272-lagging-origin-jumps.md)
+- [N273: an idle edge offers the ended broadcast's ladder to a join of the next one](n273-idle-edge-offers-ended-ladder.md)
+- [N274: a grant ignored a failed copy of open parts, and one MSN got two segments](n274-failed-copy-of-parts.md)
+- [N275: an encoder that restarted within its first segment was withheld for good](n275-restart-within-first-segment.md)
 - [K1: one MSN named two segments when every holder was unreachable](k1-msn-used-twice.md)
 - [K2: saved segments got 404 after forks and below holes](k2-saved-segments-get-404.md)
 - [K3: a restarted edge listed only nine segments](k3-restarted-edge-lists-nine-segments.md)
@@ -474,6 +485,7 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [Lead: an edge accepted `nbf: 1e19`](lead-jwt-date-overflow.md)
 - [Lead: kept-alive uploads fail at SIGTERM although systemd holds the socket](lead-kept-alive-uploads-at-sigterm.md)
 - [Lead: an encoder that pauses for 630 s gets gaps](lead-long-encoder-pause.md)
+- [Lead: failures in the long modes of the simulation and the durability tests](lead-long-simulation-and-durability.md)
 - [Lead: parents that hang count more segments sent than their children stored](lead-more-segments-sent-than-stored.md)
 - [Lead: viewers of parts stalled behind the sample nginx](lead-nginx-stalls-viewers-of-parts.md)
 - [Lead: viewers' numbers jumped during a split network](lead-numbers-jump-during-a-split.md)

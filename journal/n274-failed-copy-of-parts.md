@@ -4,10 +4,11 @@
 
 **Symptom.** The standby replaced a late writer. One origin listed a segment of a single part from the old writer, and the other listed the new writer's segment under the same MSN.
 
-**Likely cause,** from the logs and the code. Both origins had answered, so the grant skipped nothing. The copy of the open parts has 0.6 s, and `recoverOpenSegments` discards its result.
+**Likely cause,** from the logs and the code. Both origins had answered, so the grant skipped nothing. The copy of the open parts has 0.6 s, and `recoverOpenSegments` discarded its result.
 The granting origin had consent but not the part, and the other origin's own grant never came. A unit test shows that grant; the seed was not replayed.
 
-**Open.** Nothing was tried, for lack of time. The origin could refuse the claim while that copy fails, and then skip MSNs as it does for [an unreachable holder](k1-msn-used-twice.md).
-That would also delay every takeover of parts beside a slow origin, which needs the fault tests first.
+**Fix.** If the other origin does not answer that copy in time, the grant skips MSNs, as it does for [an unreachable holder](k1-msn-used-twice.md). Refusing the claim instead would delay every takeover of parts beside a slow origin.
 
-**Test.** The expected failure `TestGrantCoversThePartsOfAHolderThatFailsAfterTheSurvey` in `internal/origin`.
+**Cost.** Numbers jump forward at such a takeover. The unit test shows the fix; the starved run that first showed the bug was not repeated, so its cause remains a likely one.
+
+**Test.** `TestGrantCoversThePartsOfAHolderThatFailsAfterTheSurvey` in `internal/origin`.

@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"errors"
 	"net/http"
 	"testing"
 	"time"
@@ -46,10 +45,8 @@ func TestGrantCoversThePartsOfAHolderThatFailsAfterTheSurvey(t *testing.T) {
 	holder.Start(target)
 	target.SetNeighbors([]Neighbor{{replica.Neighbor{Name: "origin-2", IsOrigin: true}, 0, holder.Addr().String(), f.bundles[target.name].ClientTLS("origin-2")}})
 
-	var violation error
 	grant := target.decideClaim(t.Context(), "final", replication.Claim{Epoch: standbyEpoch, IsForced: true, AcceptsSkips: true})
-	if grant.Refusal == "" && grant.Skipped == nil && len(grant.OpenSegments) == 0 {
-		violation = errors.New("the grant continues at MSN 11, of which the other origin lists a part")
+	if grant.Refusal != "" || grant.Skipped == nil || grant.Skipped.MSNs[record.Rendition] < record.MSN {
+		t.Errorf("expected a grant above MSN 11, of which the other origin lists a part, got the refusal %q and the skip %v", grant.Refusal, grant.Skipped)
 	}
-	testutil.ExpectFailure(t, "N274", violation)
 }

@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/replication"
@@ -55,14 +56,14 @@ func (o *Origin) readUpload(r *http.Request) (*segment.Segment, error) {
 }
 
 // recoverOpenSegments copies the parts of stream that holders have and this origin lacks. Most holders have the same
-// parts, so one copies at a time, and the next is asked only for the rest.
-func (o *Origin) recoverOpenSegments(ctx context.Context, stream string, holders []*neighbor) {
+// parts, so one copies at a time, and the next is asked only for the rest. It returns false if another origin did not answer in time.
+func (o *Origin) recoverOpenSegments(ctx context.Context, stream string, holders []*neighbor) bool {
 	cachedStream := o.options.Store.Stream(stream)
 	if cachedStream == nil || !o.replica.HasParts(stream) {
-		return
+		return true
 	}
 	copyLock := make(chan struct{}, 1)
-	o.surveyNeighbors(ctx, holders, replica.ClaimSurveyTimeout, func(ctx context.Context, asked *neighbor) error {
+	unreachable := o.surveyNeighbors(ctx, holders, replica.ClaimSurveyTimeout, func(ctx context.Context, asked *neighbor) error {
 		conn, err := asked.connection.Connect(ctx)
 		if err != nil {
 			return err
@@ -85,4 +86,5 @@ func (o *Origin) recoverOpenSegments(ctx context.Context, stream string, holders
 			}
 		})
 	})
+	return !slices.ContainsFunc(holders, func(holder *neighbor) bool { return holder.IsOrigin && slices.Contains(unreachable, holder.Name) })
 }

@@ -190,8 +190,9 @@ func (o *Origin) decideClaim(ctx context.Context, stream string, claim replicati
 	if o.update(func(now time.Time) { response = o.replica.BuildGrant(stream, claim, now) }); response.Refusal != "" {
 		return response
 	}
-	if response.Skipped == nil {
-		o.recoverOpenSegments(ctx, stream, holders)
+	if response.Skipped == nil && !o.recoverOpenSegments(ctx, stream, holders) && ctx.Err() == nil {
+		// That origin may list a part of the next MSN.
+		o.update(func(time.Time) { o.replica.ObserveUnreachablePath(stream, claim, true) })
 	}
 	o.update(func(now time.Time) {
 		response = o.replica.BuildGrant(stream, claim, now)

@@ -410,6 +410,7 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [N239: after an ended broadcast, the next one waited for the previous writer](n239-ended-writer-keeps-lease.md)
 - [N240: a standby with only subtitles took the stream](n240-subtitles-claim-the-stream.md)
 - [N241: a zone change that only the upper tiers had reloaded refused joins](n241-zones-of-the-upper-tiers.md)
+- [N242: a pending peer_listen isolated a restarted edge](n242-pending-peer-listen-isolates-edge.md)
 - [N243: default video.js does not fire `ended` at the end of a broadcast](n243-videojs-never-ends.md)
 - [N244: video.js with parts and separate audio freezes at some edge crashes](n244-videojs-overwrites-its-buffer-at-a-failover.md)
 - [N245: a second HLS encoder with an equal initialization section never took over](n245-equal-section-blocks-takeover.md)
@@ -438,6 +439,7 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [N268: a takeover omitted the last segment of a trailing rendition](n268-takeover-omits-trailing-audio.md)
 - [N269: a stream never ends if its writer is lost during the grace period](n269-writer-lost-in-grace-period.md)
 - [N270: an edge whose link had collapsed kept its last nine viewers](n270-slow-edge-keeps-its-last-viewers.md)
+- [N271: a restart after one segment gets no discontinuity if the new encoder pauses](n271-restart-after-one-segment.md)
 - [N272: a lagging origin jumped over segments that its peer held](n272-lagging-origin-jumps.md)
 - [N273: an idle edge offers the ended broadcast's ladder to a join of the next one](n273-idle-edge-offers-ended-ladder.md)
 - [N274: a grant ignored a failed copy of open parts, and one MSN got two segments](n274-failed-copy-of-parts.md)

@@ -10,4 +10,4 @@ and is now published ([N180](n180-pause-swaps-sections.md)). Seed 4 had two furt
 **Result,** with five broadcasts each. Seeds 2 to 4 passed once each. Seed 1 then reached its fifth broadcast, which follows 130 s of idle time with another ladder, and failed there in two runs of two:
 
 - Its end was over 6 s late, which is attributed by reading to the third broadcast's 6 s playlists ([N202](n202-long-subtitles-delay-restart.md)). That has a fix and a unit test.
-- A join on the first edge, 2 s after the first upload, got the previous broadcast's ladder, although the origins had granted the epoch. A regional began to follow the new rendition only at that join. This is N273, which is open and was not traced further.
+- A join on the first edge, 2 s after the first upload, got the previous broadcast's ladder, although the origins had granted the epoch. A regional began to follow the new rendition only at that join. This is [N273](n273-idle-edge-offers-ended-ladder.md), which is fixed. Seed 1 then passed in one run.

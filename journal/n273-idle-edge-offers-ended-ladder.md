@@ -1,9 +1,19 @@
-# N273: an idle edge offers the ended broadcast's ladder to a join of the next one
+# N273: an idle edge offered the ended broadcast's ladder to a join of the next one
 
-**Open.** Found by `TestPromisesHoldOverRandomBroadcasts` with seed 1, in two runs of two. There was no time for a fix or for a shorter test.
+**Found by** `TestPromisesHoldOverRandomBroadcasts` with seed 1, in two runs of two.
 
 **Symptom.** A broadcast ended, and 130 s later one with another ladder began. Its only rendition had the name of one from three broadcasts earlier. Two joins on one edge, 2 s after the first upload, got the ended ladder.
 
-**Cause.** Not traced. The shields had the new rendition after 0.4 s, and a regional began to follow it only at the join, so the edge probably answered from what it still held.
+**Cause.** The fault was in the idle regional's catalog, which combined two states of different age. An idle relay keeps its renditions and omits them from the catalog (`view.kept`).
+Since [N16](n16-previous-broadcast-offered.md) it also omits an ended rendition that it does not list yet, while an offered rendition is missing from the catalog.
+When the head of the restarted rendition arrived, `planStream` listed the ended renditions at once, but `view.kept` changed only in the next pass. In between, the catalog had
+the ended renditions and not the live one, and the edge took them for the whole stream. A rendition with a new name is never in `view.kept`, so N16's case was not affected.
 
-**Test.** `SEGRELAY_LONG=1 SEGRELAY_SEED=1 SEGRELAY_BROADCASTS=5 go test -run RandomBroadcasts ./test/promise` fails after about 6 minutes. It has no expected-failure marker.
+**Fix.** The view also records which renditions are unlisted, and `removePrematureEnds` omits an end that was unlisted in that view. The ended and the live renditions therefore appear in one announcement.
+
+**Result.** On real processes, three broadcasts had the renditions 720p, 360p and, after 130 s without requests, 720p. Ten viewers joined each of four edges 5 s into the third.
+Without the fix, 2 to 24 of the 40 joins got the ended broadcast in six runs of eight. With it, none did in eight runs. Seed 1 with five broadcasts passed in one run, and so did the seven reproductions of N15 to N18.
+
+**Cost.** An idle relay announces those ends one pass later, together with the live rendition. The protocol is unchanged, so an edge below a relay of an earlier release can still get the ended ladder.
+
+**Test.** `TestIdleRelayAnnouncesNoEndBeforeARestartedRendition` in `internal/upstream`.

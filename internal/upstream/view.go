@@ -34,6 +34,8 @@ type view struct {
 	answeredAt *time.Time
 	// kept holds the stored renditions whose heads are from an earlier audience.
 	kept map[failover.Key]struct{}
+	// unlisted holds the followed renditions that had no playlist as of offers and kept.
+	unlisted map[failover.Key]struct{}
 	// absent holds the segments that a parent has just denied.
 	absent map[fetchKey]struct{}
 }
@@ -162,12 +164,15 @@ func (u *Upstream) removePrematureEnds(catalog peer.Catalog, current *view) {
 	}
 	for stream, ranges := range catalog {
 		maps.DeleteFunc(ranges, func(name string, _ peer.Range) bool {
+			key := failover.Key{Stream: stream, Rendition: name}
 			// A fetch can finish before the view has its offer.
-			if _, isOffered := current.offers[failover.Key{Stream: stream, Rendition: name}]; isOffered && !incompleteStreams[stream] {
+			if _, isOffered := current.offers[key]; isOffered && !incompleteStreams[stream] {
 				return false
 			}
 			rendition := u.options.Store.Rendition(stream, name)
-			return rendition != nil && rendition.Window() == nil && rendition.Head().Kind == segment.KindEnd
+			// An end is listed as soon as the last missing head arrives, but current.kept hides that head until the next pass.
+			_, wasUnlisted := current.unlisted[key]
+			return rendition != nil && (wasUnlisted || rendition.Window() == nil) && rendition.Head().Kind == segment.KindEnd
 		})
 	}
 }
@@ -203,7 +208,7 @@ func (u *Upstream) publishView(now time.Time) {
 		demands: make(map[string]*demand, len(u.streams)), offers: map[failover.Key]peer.Range{}, absent: map[fetchKey]struct{}{},
 		kept: maps.Clone(u.kept), laggingStreams: u.decision.LaggingStreams, hasTimelyStream: u.decision.HasTimelyStream,
 		areAllParentsSilent: u.decision.AllParentsSilent, lacksOrigin: u.decision.LacksOrigin, fault: u.decision.Fault, answeredAt: u.answeredAt,
-		isOriginUnconfirmed: u.decision.IsOriginUnconfirmed, newSegmentAt: now.Add(-u.decision.NewSegmentAge),
+		isOriginUnconfirmed: u.decision.IsOriginUnconfirmed, newSegmentAt: now.Add(-u.decision.NewSegmentAge), unlisted: map[failover.Key]struct{}{},
 	}
 	for name, followedStream := range u.streams {
 		next.demands[name] = followedStream.demand
@@ -218,6 +223,9 @@ func (u *Upstream) publishView(now time.Time) {
 	for followed := range u.iterateRenditions() {
 		if followed.isOffered {
 			next.offers[followed.key] = followed.offer
+		}
+		if followed.cachedRendition == nil || followed.cachedRendition.Window() == nil {
+			next.unlisted[followed.key] = struct{}{}
 		}
 	}
 	for key, failed := range u.failures {
@@ -243,7 +251,7 @@ func (u *Upstream) publishView(now time.Time) {
 	if isCatalogChanged || isStreamStateChanged || !maps.Equal(previous.absent, next.absent) {
 		u.options.Store.Notify()
 	}
-	if isCatalogChanged || !maps.Equal(previous.offers, next.offers) || !maps.Equal(previous.kept, next.kept) {
+	if isCatalogChanged || !maps.Equal(previous.offers, next.offers) || !maps.Equal(previous.kept, next.kept) || !maps.Equal(previous.unlisted, next.unlisted) {
 		u.options.OnCatalogChange()
 	}
 	if previous.parent != next.parent || previous.state != next.state || !slices.Equal(previous.followed, next.followed) {

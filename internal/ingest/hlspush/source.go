@@ -142,7 +142,8 @@ func (h *history) findRepetitionEnd(received *listing, files *fileStore) (end ui
 	}
 	for _, listed := range received.entries {
 		known, body := h.findEntry(listed.number), files.files[files.resolvePath(listed.paths)]
-		if known != nil && (!known.isPaired || body != nil && body.checksum != known.checksum) || known == nil && listed.number > h.getLastNumber() {
+		isOutsideHistory := listed.number < h.entries[0].number || listed.number > h.getLastNumber()
+		if isOutsideHistory || known != nil && (!known.isPaired || body != nil && body.checksum != known.checksum) {
 			break
 		}
 		end = listed.number + 1

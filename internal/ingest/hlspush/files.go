@@ -53,6 +53,8 @@ type file struct {
 	isOverdue bool
 	// replacedAt is the completion of other bytes that were waiting for their entry when this file replaced them, or zero.
 	replacedAt time.Time
+	// replacedQueueDelay is the queueDelay of that other upload.
+	replacedQueueDelay time.Duration
 	// changedAt is the start of the first of the consecutive uploads of its path that had these bytes.
 	changedAt time.Time
 	// isAmbiguous is true for a resource that either of two encoders may have sent.
@@ -61,6 +63,12 @@ type file struct {
 	isSaved bool
 	// isFromCurrentProcess is true if the end of a tie has shown that no rejected process sent it.
 	isFromCurrentProcess bool
+}
+
+// measureReplacementInterval returns the time from replacedAt to completedAt, without the waits in the listen backlog.
+// It is the maximum duration if f replaced nothing.
+func (f *file) measureReplacementInterval() time.Duration {
+	return f.completedAt.Add(-f.queueDelay).Sub(f.replacedAt.Add(-f.replacedQueueDelay))
 }
 
 // fileStore holds the newest unconsumed body of each path.
@@ -157,6 +165,7 @@ func (s *fileStore) complete(upload Upload, data []byte, now time.Time) {
 		if previous.checksum != stored.checksum && !previous.isResource {
 			s.reportUnused(replaced, "another upload replaced it")
 			previous.replacedAt, stored.replacedAt = now, previous.completedAt // Either may stay.
+			previous.replacedQueueDelay, stored.replacedQueueDelay = stored.queueDelay, previous.queueDelay
 		}
 		if previous.checksum == stored.checksum {
 			stored.changedAt = previous.changedAt

@@ -32,6 +32,8 @@ type entry struct {
 	state       entryState
 	listedAt    time.Time
 	listedOrder uint64 // upload order of the first listing with this entry
+	// arrivedAt is when that listing arrived. It precedes listedAt if the upload waited in the listen backlog.
+	arrivedAt time.Time
 	// followingDuration is the duration of the entries after this one in that listing.
 	followingDuration time.Duration
 	isReported        bool
@@ -218,7 +220,7 @@ func (h *history) merge(received *listing) {
 	var followingDuration time.Duration
 	for _, listed := range slices.Backward(received.entries) {
 		if index, found := h.search(listed.number); !found {
-			added := &entry{listedEntry: listed, listedAt: received.receivedAt, listedOrder: received.order, followingDuration: followingDuration}
+			added := &entry{listedEntry: listed, listedAt: received.receivedAt, listedOrder: received.order, arrivedAt: received.getArrivalTime(), followingDuration: followingDuration}
 			if listed.number < h.floor {
 				added.release()
 			}

@@ -57,7 +57,7 @@ func (a *Adapter) findBody(current *history, pending *entry, now time.Time) *fil
 	delay, isUsable := a.computePairingDelay(current, pending, body)
 	if a.hasNewSection(current, pending) {
 		// Two encoders that number their segments by the clock may send one name at once.
-		isUsable = isUsable && body.completedAt.Sub(body.replacedAt) >= pending.duration/2 && !a.sources[current.path].isListedByAnotherProcess(pending, current)
+		isUsable = isUsable && body.measureReplacementInterval() >= pending.duration/2 && !a.sources[current.path].isListedByAnotherProcess(pending, current)
 		if len(current.process.files) > 0 || current.restart != nil && pending.number >= current.restart.lastNumber {
 			delay = max(delay, settleDelay)
 		}
@@ -189,10 +189,10 @@ func (a *Adapter) computePairingDelay(current *history, pending *entry, body *fi
 }
 
 // hasNewSection reports whether another process has used or sent other bytes for the initialization section of pending,
-// and the newest upload of it is at most two segments older than pending.
+// and its current bytes first arrived at most two segments before pending.
 func (a *Adapter) hasNewSection(current *history, pending *entry) bool {
 	section := a.files.files[a.files.resolvePath(pending.initPaths)]
-	if section == nil || pending.discontinuity || pending.listedAt.Sub(section.completedAt) > 2*pending.duration {
+	if section == nil || pending.discontinuity || pending.arrivedAt.Sub(section.changedAt.Add(-section.queueDelay)) > 2*pending.duration {
 		return false
 	}
 	return slices.ContainsFunc(append(slices.Clip(a.sources[current.path].superseded), current), func(other *history) bool {
@@ -205,7 +205,7 @@ func (a *Adapter) hasNewSection(current *history, pending *entry) bool {
 func (s *source) isListedByAnotherProcess(pending *entry, current *history) bool {
 	return slices.ContainsFunc(slices.Concat(s.superseded, s.histories), func(other *history) bool {
 		listed := other.findEntry(pending.number)
-		return other.process != current.process && listed != nil && listed.getPath() == pending.getPath() && listed.listedAt.Sub(pending.listedAt).Abs() < settleDelay
+		return other.process != current.process && listed != nil && listed.getPath() == pending.getPath() && listed.arrivedAt.Sub(pending.arrivedAt).Abs() < settleDelay
 	})
 }
 

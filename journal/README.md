@@ -441,9 +441,12 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [N270: an edge whose link had collapsed kept its last nine viewers](n270-slow-edge-keeps-its-last-viewers.md)
 - [N271: a restart after one segment gets no discontinuity if the new encoder pauses](n271-restart-after-one-segment.md)
 - [N272: a lagging origin jumped over segments that its peer held](n272-lagging-origin-jumps.md)
-- [N273: an idle edge offers the ended broadcast's ladder to a join of the next one](n273-idle-edge-offers-ended-ladder.md)
+- [N273: an idle edge offered the ended broadcast's ladder to a join of the next one](n273-idle-edge-offers-ended-ladder.md)
 - [N274: a grant ignored a failed copy of open parts, and one MSN got two segments](n274-failed-copy-of-parts.md)
 - [N275: an encoder that restarted within its first segment was withheld for good](n275-restart-within-first-segment.md)
+- [N276: a resent initialization section delayed every segment by 200 ms](n276-resent-section-delay.md)
+- [N277: a restart after a long run dropped its first listed window](n277-restart-after-a-long-run.md)
+- [N278: an encoder restart within a backlog lost the new process's segments](n278-restart-within-a-backlog.md)
 - [K1: one MSN named two segments when every holder was unreachable](k1-msn-used-twice.md)
 - [K2: saved segments got 404 after forks and below holes](k2-saved-segments-get-404.md)
 - [K3: a restarted edge listed only nine segments](k3-restarted-edge-lists-nine-segments.md)

@@ -10,4 +10,4 @@
 
 **Cost.** Two encoders with equal files that stay at one number are still published as one, with no discontinuity when the earlier one stops. With different files the stream stops during the overlap and for two segments more, and until a restart if neither fragment numbers nor times differ.
 
-**Test.** `TestStreamContinuesWhenOneOfTwoTiedEncodersStops` and `TestOverlapWithNumbersFromTheClockGivesNoOtherSection` in `internal/ingest/hlspush`.
+**Test.** `TestStreamContinuesWhenOneOfTwoTiedEncodersStops` and `TestOverlapWithNumbersFromTheClockGivesNoOtherSection` in `internal/ingest/hlspush`. `TestSurvivorOfTwoEncodersAtOneNumberGetsADiscontinuity` shows the missing discontinuity as an expected failure.

@@ -91,6 +91,24 @@ func (h *history) mergeOpenEntry(received *listing) {
 	}
 }
 
+// isOpenSegmentRestartedBy reports whether received is from a new process that has begun the partly appended segment of h again:
+// it lists that number first or after a new discontinuity, and the first part has other bytes. received has at least one entry.
+func (h *history) isOpenSegmentRestartedBy(received *listing, files *fileStore) bool {
+	if h.open == nil || h.open.number != h.floor || h.floor <= h.getLastNumber() || len(h.appended.bodies) == 0 {
+		return false
+	}
+	listed := received.open
+	if index := slices.IndexFunc(received.entries, func(other listedEntry) bool { return other.number == h.floor }); index >= 0 {
+		listed = &received.entries[index]
+	}
+	if listed == nil || listed.number != h.floor || len(listed.parts) == 0 {
+		return false
+	}
+	startsSequence := listed.number == received.getFirstNumber() || listed.discontinuity && !h.open.discontinuity
+	firstPart := files.findPart(listed.parts[0], received.receivedAt)
+	return startsSequence && firstPart != nil && !bytes.Equal(firstPart.data, h.appended.bodies[0])
+}
+
 // emitOpenParts appends the parts that have arrived of the entry at the floor of current, except a segment's last.
 func (a *Adapter) emitOpenParts(owner *source, current *history, now time.Time) (err error) {
 	if current.anchor == nil || current.run != a.newestRun || owner.candidate != nil {

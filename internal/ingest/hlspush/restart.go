@@ -1,6 +1,9 @@
 package hlspush
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // comparison describes how a listing relates to a history.
 //
@@ -16,6 +19,8 @@ type comparison struct {
 	isDisjoint bool
 	// hasShrunk: the listing is shorter than the previous one, as in a new encoder process.
 	hasShrunk bool
+	// hasReplacedSection: the listing and the history have one entry each, and the section was replaced without a discontinuity.
+	hasReplacedSection bool
 	// isDistant: the numbers jump further than any reordering explains.
 	isDistant bool
 	// resumesAfterEnd: the history has EXT-X-ENDLIST and the listing does not.
@@ -56,6 +61,15 @@ func compareListing(current *history, received *listing, files *fileStore) compa
 		isDistant:       received.getFirstNumber() > lastNumber+maxListedCount,
 		resumesAfterEnd: current.isEnded && !received.isEnded,
 		followsRestart:  current.run != nil && current.run.successor != nil,
+	}
+	if only := received.entries[0]; len(received.entries) == 1 && len(current.entries) == 1 && !only.discontinuity {
+		path := files.resolvePath(only.initPaths)
+		used, stored := current.process.files[path].file, files.files[path]
+		result.hasReplacedSection = used != nil && stored != nil && used.checksum != stored.checksum
+		// The listing may overtake the section. An encoder that only resends its section skips no number.
+		if used != nil && only.number > lastNumber+1 && files.isUploading(path, used.order, math.MaxUint64) {
+			result.hasReplacedSection = true
+		}
 	}
 	for _, listed := range received.entries {
 		body, knownEntry := files.files[files.resolvePath(listed.paths)], current.findEntry(listed.number)
@@ -111,7 +125,7 @@ func hasTimeConflict(knownEntry, listed listedEntry) bool {
 // isUnrelated reports whether the listing cannot be merged into the history.
 func (c comparison) isUnrelated() bool {
 	regressesWithoutMatch := c.regresses && c.matchCount == 0
-	startsNewSequence := c.isDisjoint && (c.hasShrunk || c.isDistant || c.resumesAfterEnd)
+	startsNewSequence := c.isDisjoint && (c.hasShrunk || c.hasReplacedSection || c.isDistant || c.resumesAfterEnd)
 	return c.hasPathConflict || regressesWithoutMatch || startsNewSequence
 }
 

@@ -107,6 +107,13 @@ func (s *source) applyListing(received *listing, files *fileStore) {
 	switch continued := s.findContinuedHistory(received, comparison, files); {
 	case continued != nil:
 		s.resumeProcess(continued, received, files)
+	case current.isOpenSegmentRestartedBy(received, files) && !comparison.isRestart():
+		// A history starts with a complete segment, so the new process's parts stay stored until it lists one.
+		if comparison.advances {
+			s.startHistory(received).raiseFloor(current.floor)
+		} else if received.isEnded {
+			current.isEnded = true
+		}
 	case (!comparison.advances || comparison.hasChangedBody) && current.isContinuedOnTime(received, comparison):
 		current.merge(received) // A changed body is from a second encoder.
 	case comparison.isRestart() && !comparison.mayBeOvertaken(current, received, received.receivedAt):

@@ -6,6 +6,6 @@
 
 **Cause,** by reading. The adapter holds such a playlist until the next one shows its process, and merges it after 1.5 segment durations, although a new section was uploaded before it.
 
-**Open.** No fix was tried, for lack of time. It is the first case of K8 in the known issues, except that the new section is evidence which a fix could use.
+**Fix.** The rule of N279 takes the new section as evidence of a restart. It is applied again to a held playlist, which may have overtaken its section; before that, one run had a gap in one variant. Six of six runs then had the discontinuity and no gap. Without a new section, this is the first case of K8, which stays open.
 
-**Test.** K8's expected failure `TestTwoProcessesWithOneSegmentEachGetADiscontinuity` in `internal/ingest/hlspush` covers the case without a new section.
+**Test.** `TestProcessesWithOneSegmentEachKeepTheirSections` and `TestSecondProcessWhoseListingOvertakesItsSectionStartsARun` in `internal/ingest/hlspush`.

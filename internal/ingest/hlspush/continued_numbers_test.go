@@ -67,18 +67,20 @@ func TestProcessesWithOneSegmentEachKeepTheirSections(t *testing.T) {
 }
 
 func TestSecondProcessWhoseListingOvertakesItsSectionStartsARun(t *testing.T) {
-	f := newFixture(t)
-	first, second := f.startSectionEncoder("x", 100, "a"), f.startEncoder("y", 103, "a")
-	second.header = first.header
-	first.run(1)
-	f.advance(2 * time.Second)
-	upload := f.adapter.BeginUpload("init.mp4", f.now)
-	second.run(1)
-	if err := f.complete(upload, "yinit"); err != nil {
-		t.Fatal(err)
+	for _, number := range []int{101, 103} {
+		f := newFixture(t)
+		first, second := f.startSectionEncoder("x", 100, "a"), f.startEncoder("y", number, "a")
+		second.header = first.header
+		first.run(1)
+		f.advance(2 * time.Second)
+		upload := f.adapter.BeginUpload("init.mp4", f.now)
+		second.run(1)
+		if err := f.complete(upload, "yinit"); err != nil {
+			t.Fatal(err)
+		}
+		f.advance(500 * time.Millisecond)
+		f.startSectionEncoder("z", 105, "a").run(6)
+		f.expectMatchingResources()
+		f.expect(fmt.Sprintf("xa100 | ya%d | %s", number, formatBodies("z", 105, 111)), "a")
 	}
-	f.advance(500 * time.Millisecond)
-	f.startSectionEncoder("z", 105, "a").run(6)
-	f.expectMatchingResources()
-	f.expect("xa100 | ya103 | "+formatBodies("z", 105, 111), "a")
 }

@@ -166,8 +166,14 @@ func (s *source) mergeSuccessor() {
 	}
 }
 
-// reviewCandidate starts a new history if a body that proves the restart arrived after its listing.
+// reviewCandidate starts a new history if a body or section that proves the restart arrived after its listing.
 func (s *source) reviewCandidate(files *fileStore, now time.Time) {
+	if held := s.successor; held != nil {
+		if compared := compareListing(s.getHistory(), held, files); compared.hasReplacedSection && compared.isRestart() {
+			s.successor = nil
+			s.startHistory(held)
+		}
+	}
 	switch {
 	case s.candidate == nil:
 	case now.Sub(s.candidate.receivedAt) > candidateTimeout:

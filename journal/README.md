@@ -447,6 +447,8 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [N276: a resent initialization section delayed every segment by 200 ms](n276-resent-section-delay.md)
 - [N277: a restart after a long run dropped its first listed window](n277-restart-after-a-long-run.md)
 - [N278: an encoder restart within a backlog lost the new process's segments](n278-restart-within-a-backlog.md)
+- [N279: in a crash loop, a segment got another process's initialization section](n279-crash-loop-swaps-sections.md)
+- [N280: continued numbers mixed the parts of two processes in one segment](n280-continued-numbers-mix-parts.md)
 - [K1: one MSN named two segments when every holder was unreachable](k1-msn-used-twice.md)
 - [K2: saved segments got 404 after forks and below holes](k2-saved-segments-get-404.md)
 - [K3: a restarted edge listed only nine segments](k3-restarted-edge-lists-nine-segments.md)

@@ -17,3 +17,7 @@ Viewers skipped numbers, and some got a playlist that ended one MSN earlier than
 At 2ab3227, on 32 idle cores with 900 viewers at 2% of the reference bitrates, one node per tier was killed and then the writer; later the new writer, an origin, a shield and a regional were paused together.
 P1 to P5 held, with a worst delay of 5.86 s, and there were 1,808 stalls. On 13 nodes with 30 viewers, one run each, only the simultaneous pause stalled viewers: all 30 for 0.12 s each, against 3 for 0.37 s at ea79850.
 That takeover waits for the paused origin, and the worst delay was 2.3 s against 1.7 s.
+
+**Long tests** ran once at e035a92 or shortly after, on five cores beside other work. Those of `test/ingest` and `test/operations` passed, and `test/parts` showed [N217](n217-survey-awaits-the-peer.md).
+`test/durability` had one refused join. `test/routing` and `test/faults` were stopped early, and each had three failures, of delay limits, refusals or failovers; `TestManyColdStreamsRunBesideTheMainStream` fails on those cores at ea79850 too.
+In one of its two runs on later commits, viewers of the starved publisher's streams got a segment twice or missed one. That was not traced.

@@ -172,3 +172,14 @@ The publishers' segments shared MSNs until a new grant 21 s later. That happened
 - A partition still lowers the link's estimate.
 - A restarted publisher reports old MSNs as "lost unless an earlier process uploaded them" when it becomes the writer, even minutes later. That happened in 18 of the 21 runs on `c476367` whose logs were kept.
 - The checker does not record when a publisher pulls a file, and on a starved machine its encoder can [overlap two runs](starved-writer.md).
+
+## Seed 27008 at full length
+
+All 30 episodes ran once at 6277f03, on ten cores of a shared machine. None of these results has been traced.
+
+| Rule or target | Count | Examples |
+|---|---|---|
+| **Violated** `published-or-reported` | 3 | A segment of 360p that was accepted during the split network, and one of audio, were neither listed nor named in `problems` |
+| **Violated** `no-replay` | 1 | A takeover's first audio began 1.1 s before the start of the writer's last. The fixes of [N193](n193-takeover-skips-earlier-dates.md) and [N268](n268-takeover-omits-trailing-audio.md) both repeat more audio than before |
+| Missed `edge-crash-delay` | 2 | 2.59 s for a polling viewer's subtitles, against 2.5 s |
+| Missed `no-spurious-failover` | 7 | |

@@ -175,11 +175,11 @@ The publishers' segments shared MSNs until a new grant 21 s later. That happened
 
 ## Seed 27008 at full length
 
-All 30 episodes ran once at 6277f03, on ten cores of a shared machine. None of these results has been traced.
+All 30 episodes ran once at 6277f03, on ten cores of a shared machine. Only the second result has been traced.
 
 | Rule or target | Count | Examples |
 |---|---|---|
-| **Violated** `published-or-reported` | 3 | A segment of 360p that was accepted during the split network, and one of audio, were neither listed nor named in `problems` |
-| **Violated** `no-replay` | 1 | A takeover's first audio began 1.1 s before the start of the writer's last. The fixes of [N193](n193-takeover-skips-earlier-dates.md) and [N268](n268-takeover-omits-trailing-audio.md) both repeat more audio than before |
+| **Violated** `published-or-reported` | 3 | Segments that a writer accepted within a second before it was fenced, once as a split network healed, were neither listed nor named in `problems`. It named others of that moment |
+| **Violated** `no-replay` | 1 | A takeover's first audio began 1.1 s before the start of the writer's last. That is [N281](n281-takeover-repeats-leading-audio.md) |
 | Missed `edge-crash-delay` | 2 | 2.59 s for a polling viewer's subtitles, against 2.5 s |
 | Missed `no-spurious-failover` | 7 | |

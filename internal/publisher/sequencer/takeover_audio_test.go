@@ -54,3 +54,16 @@ func TestTakeoverPublishesTheSegmentThatOneVariantLacked(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, "N268", violation)
 }
+
+func TestTakeoverRepeatsAtMostOneSegmentOfAudioThatWasAhead(t *testing.T) {
+	// The writer has published a4 and b6.
+	bodies := takeOverWithTrailingRendition(t, segment.MultivariantEntry{Tag: playlist.TagMedia, Attributes: "TYPE=AUDIO"}, -2)
+	if !slices.Contains(bodies, "a5") {
+		t.Fatalf("expected a5, got %q", bodies)
+	}
+	var violation error
+	if slices.Contains(bodies, "b5") {
+		violation = fmt.Errorf("expected no audio before b6, got %q", bodies)
+	}
+	testutil.ExpectFailure(t, "N281", violation)
+}

@@ -450,6 +450,7 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [N279: in a crash loop, a segment got another process's initialization section](n279-crash-loop-swaps-sections.md)
 - [N280: continued numbers mixed the parts of two processes in one segment](n280-continued-numbers-mix-parts.md)
 - [N281: a takeover repeats more than one segment of audio that was ahead](n281-takeover-repeats-leading-audio.md)
+- [N282: numbers jump when an origin fails while the writer's link is slow](n282-skip-beside-failed-origin.md)
 - [K1: one MSN named two segments when every holder was unreachable](k1-msn-used-twice.md)
 - [K2: saved segments got 404 after forks and below holes](k2-saved-segments-get-404.md)
 - [K3: a restarted edge listed only nine segments](k3-restarted-edge-lists-nine-segments.md)

@@ -45,7 +45,11 @@ func checkSlowLinkTakeover(t *testing.T, injectFault func(*localcluster.Process)
 		testutil.Must(t, injectFault(b.origin2.Process))
 	}
 	slowedAt := time.Now()
-	b.waitForDiscontinuities(before, 1)
+	if injectFault == nil {
+		b.waitForDiscontinuities(before, 1)
+	} else {
+		testutil.ExpectIntermittentFailure(t, "N282", b.findSkipAtDiscontinuities(before, 1))
+	}
 	t.Logf("the standby's first segment was listed %v after the link became slow", time.Since(slowedAt).Round(time.Millisecond))
 	b.waitForRole(slow, "standby")
 	b.publisher = standby

@@ -1,6 +1,7 @@
 package durability
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -94,6 +95,14 @@ func (b *broadcast) fetchPlaylists() map[string]Playlist {
 // that it continues the playlist in before without a changed or skipped entry.
 func (b *broadcast) waitForDiscontinuities(before map[string]Playlist, expectedCount int) {
 	b.t.Helper()
+	if err := b.findSkipAtDiscontinuities(before, expectedCount); err != nil {
+		b.t.Error(err)
+	}
+}
+
+// findSkipAtDiscontinuities is waitForDiscontinuities, but returns the error for playlists that have no entry of before.
+func (b *broadcast) findSkipAtDiscontinuities(before map[string]Playlist, expectedCount int) (violation error) {
+	b.t.Helper()
 	var after map[string]Playlist
 	testutil.WaitUntil(b.t, waitTimeout, func() error {
 		after = b.fetchPlaylists()
@@ -111,7 +120,7 @@ func (b *broadcast) waitForDiscontinuities(before map[string]Playlist, expectedC
 	})
 	for name, previous := range before {
 		if after[name].FirstMSN >= previous.NextMSN {
-			b.t.Errorf("%s starts at MSN %d, expected an overlap with the playlist that ended before %d", name, after[name].FirstMSN, previous.NextMSN)
+			violation = errors.Join(violation, fmt.Errorf("%s starts at MSN %d, expected an overlap with the playlist that ended before %d", name, after[name].FirstMSN, previous.NextMSN))
 		}
 		for msn := after[name].FirstMSN; msn < previous.NextMSN; msn++ {
 			if expected, actual := previous.FileNames[msn], after[name].FileNames[msn]; actual != expected {
@@ -119,4 +128,5 @@ func (b *broadcast) waitForDiscontinuities(before map[string]Playlist, expectedC
 			}
 		}
 	}
+	return violation
 }

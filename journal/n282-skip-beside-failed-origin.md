@@ -1,0 +1,11 @@
+# N282: numbers jump when an origin fails while the writer's link is slow
+
+**Found by** CI, as an intermittent failure of `TestStandbyReplacesAWriterWhoseLinkIsSlow` with a hung origin.
+
+**Symptom.** The playlists restarted 38 MSNs later at the takeover. With twelve copies of the test on eight busy cores, that happened in 6 of 30 runs at 2ab3227, and in 1 of 30 at d91e3ff.
+
+**Cause.** It is the cost of [K1's fix](k1-msn-used-twice.md). The failed origin may have listed segments that the slow writer has not delivered to the other within its wait of 1.5 s, so the grant skips their MSNs. The test predates that rule, and requires a continuous playlist.
+
+**Open.** Without the skip one MSN could name two segments, and a longer wait adds to the stall. No other fix was tried.
+
+**Test.** In the cases with a failed origin, that test of `test/durability` marks the skip as an intermittent expected failure. Its other assertions, and the case with healthy origins, are unchanged.

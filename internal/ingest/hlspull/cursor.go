@@ -97,6 +97,8 @@ func (c *cursor) moveInto(media *playlist.Media, hasRestarted bool) {
 		nextMSN := endMSN - min(endMSN, initialSegmentCount)
 		if c.isResumed && !hasRestarted {
 			nextMSN = max(c.nextMSN, endMSN-min(endMSN, maxResumedCount))
+		} else if !hasRestarted {
+			nextMSN = max(c.nextMSN, nextMSN) // See follower.awaitsRestart.
 		}
 		*c = cursor{
 			nextMSN: nextMSN, restartCount: c.restartCount + 1,

@@ -26,7 +26,7 @@ func (f *follower) relayEntries(ctx context.Context, source *mirror) error {
 	if source.media.Open != nil {
 		entries = append(entries, *source.media.Open)
 	}
-	source.useCopies(f.copies, entries, f.cursor.nextMSN)
+	f.assignResourceVersions(ctx, source, entries)
 	nextHint := f.startPrefetch(ctx, source)
 	defer func() { f.hint = nextHint }()
 	start := min(int(f.cursor.nextMSN-entries[0].MSN), len(entries))
@@ -74,7 +74,13 @@ func (f *follower) relayBatch(ctx context.Context, source *mirror, batch []playl
 		if index == 0 {
 			relayedCount = f.cursor.partCount
 		}
-		if entry.Gap {
+		if source.versions[entry.MSN] == versionLost {
+			entry.Parts = nil
+			continue
+		} else if entry.Gap {
+			if entry.Discontinuity {
+				clear(f.resources) // The next entry fetches them again.
+			}
 			continue
 		}
 		f.relayResources(ctx, source, *entry, entry.Discontinuity && relayedCount == 0)
@@ -88,7 +94,7 @@ func (f *follower) relayBatch(ctx context.Context, source *mirror, batch []playl
 	for index, entry := range batch {
 		switch {
 		case entry.URI == "":
-		case entry.Gap || hasAllParts[index]:
+		case entry.Gap || hasAllParts[index] || source.versions[entry.MSN] == versionLost:
 			f.uploads = append(f.uploads, queuedUpload{upload: func() error { f.failedFiles = nil; return nil }})
 		default:
 			retryTimeout := retryInterval

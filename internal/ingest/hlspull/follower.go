@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
 	"path"
@@ -57,6 +58,11 @@ type follower struct {
 	resources map[string]bool
 	copies    resourceCopies
 	hint      *prefetch
+	// start is nil in a resumed stream, and after the first playlist was relayed. firstText is the first that was
+	// fetched, and restartDeadline ends the wait for another. See awaitsRestart.
+	start           *streamStart
+	firstText       []byte
+	restartDeadline time.Time
 	// failedFiles holds the listed segments that could not be fetched, and that no fetched segment follows.
 	failedFiles []segmentFile
 	uploads     []queuedUpload
@@ -123,7 +129,10 @@ func (f *follower) reloadPlaylist(ctx context.Context, target url.URL, canBlock 
 	if len(f.text) > 0 && bytes.Equal(fetched.body, f.text) {
 		return f.retryFailedFiles(ctx)
 	}
-	if err := f.relayPlaylist(ctx, fetched, playlistURL); err != nil {
+	if err := f.relayPlaylist(ctx, fetched, playlistURL); errors.Is(err, errAwaitsRestart) {
+		f.changedAt = time.Now()
+		return nil
+	} else if err != nil {
 		return fmt.Errorf("%s: %w", redactURL(fetched.url), err)
 	}
 	f.text, f.changedAt = fetched.body, time.Now()
@@ -134,6 +143,9 @@ func (f *follower) relayPlaylist(ctx context.Context, fetched response, playlist
 	media, err := playlist.ParseMedia(fetched.body)
 	if err != nil || len(media.Entries) == 0 {
 		return err
+	}
+	if f.awaitsRestart(ctx, media, fetched) {
+		return errAwaitsRestart
 	}
 	ranges := listByteRanges(media)
 	if err := f.renumberEntries(ctx, media, fetched.url, ranges); err != nil {

@@ -32,9 +32,9 @@ type mirror struct {
 	segmentRanges []playlist.Part
 	// fileNames is cursor.fileNames, or nil.
 	fileNames map[uint64]string
-	// previousBodies replaces the origin's resources for the entries below discontinuityMSN. See useCopies.
-	previousBodies   map[string][]byte
-	discontinuityMSN uint64
+	// previousBodies replaces the origin's resources for the entries whose MSN has versionCopied in versions.
+	previousBodies map[string][]byte
+	versions       map[uint64]resourceVersion
 }
 
 func newMirror(media *playlist.Media, base *url.URL, prefix string) (*mirror, error) {
@@ -85,7 +85,7 @@ func (m *mirror) localizeResources(entry playlist.Entry) (lines string, files []
 		if source := (playlist.Part{URI: attributes.Get("URI")}); name == "MAP" || !isAbsoluteURI(source.URI) {
 			_ = source.ParseByteRange(attributes.Get("BYTERANGE"), nil) // It fails only without a range; see newMirror.
 			resource := m.buildFile(fmt.Sprintf("%s-%.8x", strings.ToLower(name), sha256.Sum256(fmt.Append(nil, source))), source)
-			if name := getResourceName(resource.localURI); entry.MSN < m.discontinuityMSN && m.previousBodies[name] != nil {
+			if name := getResourceName(resource.localURI); m.versions[entry.MSN] == versionCopied && m.previousBodies[name] != nil {
 				resource.localURI = m.prefix + previousPrefix + name
 			}
 			attributes, files = attributes.Without("BYTERANGE").WithQuoted("URI", resource.localURI), append(files, resource)
@@ -127,7 +127,7 @@ func (m *mirror) formatPlaylist(entries []playlist.Entry) []byte {
 		if entry.Discontinuity {
 			addLine("#EXT-X-DISCONTINUITY")
 		}
-		if index == 0 || entry.MSN == m.discontinuityMSN || !hasSameResources(entries[index-1], entry) {
+		if index == 0 || m.versions[entry.MSN] != m.versions[entry.MSN-1] || !hasSameResources(entries[index-1], entry) {
 			lines, _ := m.localizeResources(entry)
 			text = append(text, lines...)
 		}

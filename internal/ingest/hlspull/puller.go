@@ -184,6 +184,8 @@ func (p *puller) updateFollowers(ctx context.Context) {
 			delete(p.followers, localPath)
 		}
 	}
+	start := newStreamStart()
+	defer start.addVerdict(false)
 	for localPath, target := range urls {
 		if current := p.followers[localPath]; current != nil {
 			current.newestURL.Store(target)
@@ -194,6 +196,9 @@ func (p *puller) updateFollowers(ctx context.Context) {
 		if published, isResumed := p.options.PublishedRecords[localPath]; isResumed {
 			started.cursor, started.published = cursor{isResumed: true, nextMSN: published.Source.Number}, published.Source
 			started.copies = newResourceCopies(published)
+		} else {
+			started.start = start
+			start.pendingCount.Add(1)
 		}
 		started.newestURL.Store(target)
 		p.followers[localPath] = started

@@ -1,0 +1,10 @@
+package hlspush
+
+import "crypto/aes"
+
+// IsWrongKey reports whether the padding of body, a whole AES-128 segment, shows that key does not decrypt it. It is false
+// if key is no raw key or body no ciphertext, and for 1 of 256 wrong keys.
+func IsWrongKey(key, body []byte) bool {
+	block, err := aes.NewCipher(key)
+	return err == nil && hasLastBlock(body) && measurePadding(block, body) == 0
+}

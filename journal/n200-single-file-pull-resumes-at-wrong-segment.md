@@ -17,8 +17,11 @@ If that segment was in the encoder's first window and expired in the outage, lis
 
 **Cost.** A variant waits while the server fails for its last published segment, at most until that leaves the playlist. Two more requests if no entry matches.
 
-**Still open.** A cached playlist that lacks two or more published segments at the restart is still taken for a later one, so its window is published again.
-The record holds no offset, and adding one changes a stored format, for which there was no time. `TestResumedSingleFilePullIgnoresAnOlderCachedPlaylist` is expected to fail.
+**An older cached playlist.** One that lacked two or more published segments was still taken for a later one, so its window was published again.
+The record holds no offset. The pull now searches the file after the playlist's last range for the published size and checksum, with a rolling CRC-32, and ignores the playlist if it finds them.
+That replaces the comparison of the one range after the playlist, and changes no stored format. It costs a download of the unlisted end of the file, which is under one segment for a current playlist.
+The search ends after 1,024 segments, and finds nothing if the server refuses unlisted ranges. `TestResumedSingleFilePullIgnoresAnOlderCachedPlaylist` covers copies of 1 to 19 s.
+With ffmpeg and real processes, a copy of 3 s repeated media before; copies of 3 and 9 s now neither repeat nor omit any.
 
 **The report's count.** It named one expired segment when three were missing, because one MSN stands for any number of expired ranges. For a single file it now says "one or more".
 `TestExpiryReportHasARangeOnlyIfTheCountIsKnown` fails without that.

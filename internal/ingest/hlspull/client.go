@@ -100,6 +100,8 @@ type location struct {
 	offset, length int64
 	// referrerScheme is the scheme of the playlist that lists the file, or "".
 	referrerScheme string
+	// mayBeShort is true if the file may end within the range.
+	mayBeShort bool
 }
 
 // response is a complete body, and its URL after redirects.
@@ -158,7 +160,7 @@ func readBody(received *http.Response, target location, sizeLimit int64) ([]byte
 		return nil, err
 	case int64(len(body)) > sizeLimit:
 		return nil, fmt.Errorf("a body above the limit of %d bytes %w", sizeLimit, errNotAllowed)
-	case target.length > 0 && (int64(len(body)) != target.length || !strings.HasPrefix(contentRange, fmt.Sprintf("bytes %d-", target.offset))):
+	case target.length > 0 && (int64(len(body)) != target.length && !target.mayBeShort || !strings.HasPrefix(contentRange, fmt.Sprintf("bytes %d-", target.offset))):
 		return nil, fmt.Errorf("expected %d bytes from offset %d, got %d with Content-Range %.60q", target.length, target.offset, len(body), contentRange)
 	}
 	return body, nil

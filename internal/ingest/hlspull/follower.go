@@ -148,7 +148,9 @@ func (f *follower) relayPlaylist(ctx context.Context, fetched response, playlist
 		return errAwaitsRestart
 	}
 	ranges := listByteRanges(media)
-	if err := f.renumberEntries(ctx, media, fetched.url, ranges); err != nil {
+	if err := f.renumberEntries(ctx, media, fetched.url, ranges); errors.Is(err, errOutdatedCopy) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if playlistURL != f.relayedURL {

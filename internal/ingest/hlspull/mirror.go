@@ -63,7 +63,7 @@ func (m *mirror) buildFile(name string, source playlist.Part) file {
 	if extension := path.Ext(target.Path); segment.IsValidExtension(strings.TrimPrefix(extension, ".")) && !hlspush.HasPlaylistExtension(extension) {
 		name += extension
 	}
-	return file{location{target.String(), source.Offset, source.Length, m.base.Scheme}, m.prefix + name}
+	return file{location{target.String(), source.Offset, source.Length, m.base.Scheme, false}, m.prefix + name}
 }
 
 func (m *mirror) getSegmentFile(entry playlist.Entry) file {

@@ -3,6 +3,7 @@ package hlspull
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"net/url"
 	"slices"
@@ -11,6 +12,9 @@ import (
 )
 
 // ffmpeg's single_file playlist keeps EXT-X-MEDIA-SEQUENCE at 0 while its window slides. The byte ranges identify its segments.
+
+// errOutdatedCopy marks a playlist from a cache, which ends before the published segment. It is no failure.
+var errOutdatedCopy = errors.New("the playlist ends before the published segment")
 
 // byteRange is a segment within a file.
 type byteRange struct {
@@ -63,7 +67,7 @@ func (c *cursor) recordRanges(media *playlist.Media, ranges []byteRange) {
 
 // findResumedShift returns what gives the segment with the bytes of f.published its number again. If that segment expired
 // before the one that precedes media, the entries follow it after one missing number. It fails while an entry that may be
-// that segment cannot be fetched.
+// that segment cannot be fetched, and returns errOutdatedCopy if that segment follows media.
 func (f *follower) findResumedShift(ctx context.Context, media *playlist.Media, base *url.URL) (uint64, error) {
 	translated, _ := newMirror(media, base, "") // listByteRanges has succeeded.
 	number, size, entryCount := f.published.Number, int64(f.published.Size), uint64(len(media.Entries))
@@ -84,17 +88,17 @@ func (f *follower) findResumedShift(ctx context.Context, media *playlist.Media, 
 		}
 	}
 	first, last := translated.getSegmentFile(media.Entries[0]).location, translated.getSegmentFile(media.Entries[entryCount-1]).location
+	if !media.EndList && f.isPublishedAfter(ctx, last, getRequestTimeout(media)) {
+		return 0, errOutdatedCopy
+	}
 	if first.offset < size {
 		return 0, nil // No segment has left the playlist, so its numbers are the encoder's.
 	} else if lastError != nil {
 		return 0, lastError
 	}
-	// A server need not serve ranges that it does not list, so a failure of these requests counts as a mismatch.
+	// A server need not serve ranges that it does not list, so a failure of this request counts as a mismatch.
 	if isMatch, _ := isPublished(first, first.offset-size); isMatch {
 		return number + 1, nil
-	}
-	if isMatch, _ := isPublished(last, last.offset+last.length); isMatch && number >= entryCount {
-		return number - entryCount, nil // A cache has served the previous playlist.
 	}
 	return number + 2, nil
 }

@@ -2,6 +2,8 @@ package hlspull
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,14 +20,28 @@ func TestResumedSingleFilePullIgnoresAnOlderCachedPlaylist(t *testing.T) {
 			if !localSegmentPattern.MatchString(upload.path) {
 				continue
 			}
-			if upload.body < publishedBody {
-				return fmt.Errorf("%s repeats the segment %q, which precedes the published %q", upload.path, upload.body, publishedBody)
+			if upload.body != publishedBody || !strings.HasSuffix(upload.path, "/100.ts") {
+				return fmt.Errorf("cacheAge %s: expected %q as segment 100 first, got %q as %s", cacheAge, publishedBody, upload.body, upload.path)
 			}
 			return nil
 		}
 		t.Fatal("expected an uploaded segment, got none")
 		return nil
 	}
-	testutil.Must(t, findRepetition(time.Second))
-	testutil.ExpectFailure(t, "N200", findRepetition(2*time.Second))
+	for cacheAge := time.Second; cacheAge < 20*time.Second; cacheAge += time.Second {
+		testutil.Must(t, findRepetition(cacheAge))
+	}
+}
+
+func TestSourceIsFoundAtEveryOffset(t *testing.T) {
+	data := make([]byte, 2000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	for _, size := range []int{8, 188, len(data)} {
+		for offset := range len(data) - size + 1 {
+			source := segment.NewSource(0, data[offset:offset+size])
+			if !containsSource(data, source) || containsSource(data[offset+1:], source) || containsSource(data[:offset+size-1], source) {
+				t.Fatalf("expected %d bytes at offset %d to be found only in data that has all of them", size, offset)
+			}
+		}
+	}
 }

@@ -13,6 +13,6 @@ An end that becomes known after the last segment was listed never passes through
 | Steer the player to its other edge | Rejected by reading. It resumes at the end of its buffer, where `chooseNextRequest_` finds nothing to append |
 | Withhold each segment until the next one or the end is known | Rejected. Every viewer would be one segment further behind |
 
-**Remedy.** The [documented settings](../docs/players.md#videojs) end the media source themselves. A first version, which did so on `waiting` and `durationchange`, missed the end in one of three runs. With a timer, it ended in eight of eight.
+**Remedy.** The [documented settings](../docs/players.md#videojs) end the media source themselves. A first version, which did so on `waiting` and `durationchange`, missed the end in one of three runs. With a timer, it still missed some: see [N283](n283-videojs-cached-duration.md).
 
 **Test.** `TestVideoJSEndsWithTheBroadcast` in `test/players` asserts the remedy, and expects the default player to fail.

@@ -14,6 +14,9 @@ to a viewer who arrives without a redirect, and to a script's blocking reload, w
 
 **Cost.** Such a viewer waits longer for a playlist, which might have had segments that it lacks.
 
+**Second fix.** A player may poll after its blocking reload has got 503, as `segrelay load` does. An edge now remembers for 30 s which MSN that reload implied, if it was far ahead or the edge lagged,
+and treats the poll like a redirected one. `TestPollAfterATimedOutReloadGetsNoOlderPlaylist` shows it.
+
 **Still open.** One of the 23 responses came without a redirect and without a wait, to a viewer that forgets redirects. We think that the only parent that answered was late too, so that the edge had not heard of the newer segment.
 That takes two failures in one tier. Waiting for every parent was rejected by reading, because one paused parent would then delay each failover. Asking the previous edge was not tried, and cannot work once that edge has failed.
 

@@ -152,7 +152,7 @@ func (h *Handler) serveSharedMediaPlaylist(request *transport.Request, t *target
 	if reload.prepared == nil {
 		return result
 	}
-	if result, isHeld := h.waitForListedEnd(request, &reload, now); isHeld {
+	if result, isHeld := h.waitForListedEnd(request, t, &reload, now); isHeld {
 		return result
 	}
 	if awaitedMSN := readListedEnd(request.Query).msn; awaitedMSN != 0 && awaitedMSN+listedKeyRetention < reload.end.msn {
@@ -162,7 +162,9 @@ func (h *Handler) serveSharedMediaPlaylist(request *transport.Request, t *target
 	}
 	// The lifetimes are those of HLS appendix B.1.
 	prepared, lifetime := reload.prepared, reload.prepared.targetDuration/2
-	if reload.isBlocked {
+	if reload.isBlocked && h.isFarAhead(t, reload.msn, reload.end.msn) { // The present playlist may end far before the player's.
+		return h.waitOrRefuse(request, reload.changed, standardReloadTimeout*prepared.targetDuration, reasonReloadTimeout, now)
+	} else if reload.isBlocked {
 		// The timeout ends in the present playlist. A cache would not share an error, and would forward every waiting request.
 		targetDurationCount := h.settings.Load().ReloadTimeout
 		if h.options.Source.IsAnnounced(t.stream, t.rendition, prepared.media.MSN+1) {

@@ -205,6 +205,11 @@ func (h *Handler) waitForSegment(request *transport.Request, t *target, msn uint
 		return h.refuseIfLagIsLocal(request, t, changed, now)
 	case state == cache.StateIsolated:
 		return h.waitOrRefuse(request, changed, speculativeTimeout, reasonIsolated, now)
+	case rendition != nil && holdsOtherSegment(rendition, t.fileName):
+		return h.waitOrRefuse(request, changed, speculativeTimeout, h.chooseMissReason(t, rendition, now), now)
+	case !mayArrive && isWithinWindow(rendition, msn, h.options.Store.Limits()):
+		// A parent that has just lost its own parents offers only what it holds.
+		return h.waitOrRefuse(request, changed, missTimeout, h.chooseMissReason(t, rendition, now), now)
 	case !mayArrive:
 		select {
 		case <-changed: // The segment may have arrived since the lookup.
@@ -213,11 +218,22 @@ func (h *Handler) waitForSegment(request *transport.Request, t *target, msn uint
 			return h.refuse(request, reasonNotFound, now)
 		}
 	case rendition == nil && h.isUndeclared(t),
-		rendition != nil && rendition.Get(msn) != nil, // The node holds msn under another file name.
-		rendition != nil && rendition.Window() != nil && h.isBeyondLiveEdge(t, msn, rendition.Head().MSN):
+		rendition != nil && h.isBeyondLiveEdge(request, t, msn, rendition.Window(), now):
 		return h.waitOrRefuse(request, changed, speculativeTimeout, reasonNotFound, now)
 	}
 	return h.waitOrRefuse(request, changed, missTimeout, reasonUpstreamTimeout, now)
+}
+
+// holdsOtherSegment reports whether fileName is that of a segment, and rendition holds its MSN only under other names. It repeats
+// the lookup, because the segment itself may have arrived since the first.
+func holdsOtherSegment(rendition *cache.Rendition, fileName string) bool {
+	msn, isSegment := segment.ParseFileName(fileName)
+	return isSegment && rendition.Get(msn) != nil && rendition.Find(msn, fileName) == nil
+}
+
+// isWithinWindow reports whether a full playlist of rendition, which may be nil, would list msn.
+func isWithinWindow(rendition *cache.Rendition, msn uint64, limits cache.Limits) bool {
+	return rendition != nil && msn >= rendition.Floor() && msn+uint64(limits.ListedSegments) > rendition.Head().MSN
 }
 
 // serveResource serves an initialization section or a key. Each viewer fetches few, so they are not memoized.
@@ -235,7 +251,7 @@ func (h *Handler) serveResource(request *transport.Request, t *target, cacheCont
 	if h.fetchMissingRecords(t, rendition) {
 		return h.waitOrRefuse(request, changed, missTimeout, reasonUpstreamTimeout, now)
 	}
-	return h.waitOrRefuse(request, changed, missTimeout, reasonNotFound, now)
+	return h.waitOrRefuse(request, changed, missTimeout, h.chooseMissReason(t, rendition, now), now)
 }
 
 // fetchMissingRecords reports whether the node may yet get records of t's rendition, which may be nil, that other nodes hold. The

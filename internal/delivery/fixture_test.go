@@ -25,14 +25,22 @@ type fakeSource struct {
 	isolatedStream, laggingStream               string
 	pendingPing                                 chan struct{}
 	oldestMSN, announcedMSN                     uint64
+	// onFetch, unless nil, runs in each call of Fetch.
+	onFetch func()
 }
 
 func (s *fakeSource) Follow(stream string) bool {
 	return !s.hasEmptyCatalog && (stream == "final" || stream == "other")
 }
 
-func (s *fakeSource) Fetch(_, _ string, msn uint64) bool { return s.mayArrive && msn >= s.oldestMSN }
-func (s *fakeSource) State() cache.State                 { return s.state }
+func (s *fakeSource) Fetch(_, _ string, msn uint64) bool {
+	if s.onFetch != nil {
+		s.onFetch()
+	}
+	return s.mayArrive && msn >= s.oldestMSN
+}
+
+func (s *fakeSource) State() cache.State { return s.state }
 
 func (s *fakeSource) StreamState(stream string) cache.State {
 	if stream == s.isolatedStream {

@@ -214,7 +214,7 @@ func (h *Handler) findReload(request *transport.Request, t *target, now time.Tim
 	directives, isValid := parseReloadDirectives(request.Query)
 	if window.Ended {
 		directives = reloadDirectives{fromMSN: directives.fromMSN}
-	} else if !isValid || h.isBeyondLiveEdge(t, directives.msn, prepared.media.MSN) {
+	} else if !isValid || h.isBeyondLiveEdge(request, t, directives.msn, window, now) {
 		return reload{}, h.refuse(request, reasonInvalidReload, now)
 	}
 	isBlocked := directives.msn > prepared.media.MSN // Without parts, a part's index is satisfied by its whole segment.
@@ -226,13 +226,6 @@ func (h *Handler) findReload(request *transport.Request, t *target, now time.Tim
 		}
 	}
 	return reload{directives, prepared, window.Ended, isBlocked, isPartial, changed, end}, transport.Result{}
-}
-
-// isBeyondLiveEdge reports whether msn exceeds both lastMSN and the newest announced MSN of t's rendition by more than maxReloadAdvance.
-// It is false on a node that lags, whose announcements may be late too.
-func (h *Handler) isBeyondLiveEdge(t *target, msn, lastMSN uint64) bool {
-	source := h.options.Source
-	return msn > lastMSN+maxReloadAdvance && !source.IsAnnounced(t.stream, t.rendition, msn-maxReloadAdvance) && source.StreamState(t.stream) == cache.StateServing
 }
 
 // listsAwaitedSegment reports whether request is a blocking reload for a segment that rendition lists and a parent confirms.
@@ -297,7 +290,7 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 			return result
 		}
 	}
-	if result, isHeld := h.waitForListedEnd(request, &reload, now); isHeld {
+	if result, isHeld := h.waitForListedEnd(request, t, &reload, now); isHeld {
 		return result
 	}
 	if result, isHeld := h.waitForLiveEdge(request, t, &reload, now); isHeld {
@@ -319,8 +312,16 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 			t.session.RecordPlaylist(&prepared.media, false, now)
 		}
 		timeout, failsOnTimeout := prepared.getReloadTimeout(request, h.settings.Load())
-		if !failsOnTimeout && h.mayPrecedeOtherEdge(t, &reload) {
-			timeout, failsOnTimeout = max(timeout, reload.getMoveTimeout()), true
+		isFarAhead, mayPrecedeOtherEdge := h.isFarAhead(t, directives.msn, reload.end.msn), h.mayPrecedeOtherEdge(t, &reload)
+		if isFarAhead { // The MSN may never exist, so new segments do not restart the timeout.
+			timeout = standardReloadTimeout * prepared.targetDuration
+		}
+		if !failsOnTimeout && mayPrecedeOtherEdge {
+			timeout = max(timeout, reload.getMoveTimeout())
+		}
+		if isFarAhead || mayPrecedeOtherEdge {
+			failsOnTimeout = true
+			recordSeenMSN(request, t, directives)
 		}
 		if request.WaitCount == 0 {
 			t.session.HoldPlaylist(&prepared.media, request.ReceivedAt.Add(timeout), now)

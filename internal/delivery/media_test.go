@@ -162,7 +162,8 @@ func TestColdNodeHoldsWhatAnotherNodeListed(t *testing.T) {
 	cold.publish("low", 107)
 	older.finishAfter(0, 200)
 	cold.start(home.getSegmentPath(session, "low", 110), transport.Request{}).finishAfter(missTimeout, 503)
-	cold.start(home.getSegmentPath(session, "low", 9000), transport.Request{}).finishAfter(speculativeTimeout, 404)
+	cold.start(home.getSegmentPath(session, "low", 9000), transport.Request{}).finishAfter(missTimeout, 503)
+	cold.start(home.getSegmentPath(cold.join(""), "low", 9000), transport.Request{}).finishAfter(speculativeTimeout, 404)
 }
 
 func TestNodeStateGatesPlaylistsButNotSegments(t *testing.T) {

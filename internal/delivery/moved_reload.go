@@ -79,10 +79,33 @@ func replaceQueryValue(request *transport.Request, name, value string) *transpor
 	return &extended
 }
 
-// waitForListedEnd returns true, and a result that holds request, while reload ends before the redirecting edge's playlist did.
+// seenMSNRetention is how long a session.SeenMSN applies. It bounds the effect of a reload for an MSN that never existed.
+const seenMSNRetention = 30 * time.Second
+
+// recordSeenMSN records what request, a blocking reload, shows of its viewer's playlist from another edge. After a 503 the player may
+// reload without directives.
+func recordSeenMSN(request *transport.Request, t *target, directives reloadDirectives) {
+	msn := directives.msn - 1
+	if directives.hasPart && directives.partIndex == 0 {
+		msn-- // The player may have had only the parts of the previous segment.
+	}
+	t.session.Failover.SeenMSN.Store(&session.SeenMSN{Rendition: strings.Clone(t.rendition), MSN: msn, ExpiresAt: request.ReceivedAt.Add(seenMSNRetention)})
+}
+
+// precedesSeenMSN reports whether r does not block, and ends before the SeenMSN of t's session.
+func (r *reload) precedesSeenMSN(t *target, now time.Time) bool {
+	if t.session == nil || r.msn != 0 {
+		return false
+	}
+	seen := t.session.Failover.SeenMSN.Load()
+	return seen != nil && seen.Rendition == t.rendition && r.end.msn < seen.MSN && now.Before(seen.ExpiresAt)
+}
+
+// waitForListedEnd returns true, and a result that holds request, while reload ends before the redirecting edge's playlist did,
+// or precedesSeenMSN.
 // The request gets 503 at the timeout, and never the older playlist.
-func (h *Handler) waitForListedEnd(request *transport.Request, reload *reload, now time.Time) (transport.Result, bool) {
-	if reload.hasEnded || !reload.end.precedes(readListedEnd(request.Query)) {
+func (h *Handler) waitForListedEnd(request *transport.Request, t *target, reload *reload, now time.Time) (transport.Result, bool) {
+	if reload.hasEnded || !reload.precedesSeenMSN(t, now) && !reload.end.precedes(readListedEnd(request.Query)) {
 		return transport.Result{}, false
 	}
 	return h.waitOrRefuse(request, reload.changed, reload.getMoveTimeout(), reasonUpstreamTimeout, now), true

@@ -63,7 +63,8 @@ type Record struct {
 	ProgramDateTime time.Time `json:"program_date_time,omitzero"`
 	// HoldBack is the encoder's HOLD-BACK, or 0.
 	HoldBack time.Duration `json:"hold_back,omitempty"`
-	// IngestedAt is the publisher's clock at the start of the upload. Other nodes use it for monitoring only.
+	// IngestedAt is the publisher's clock at the start of the upload. Other nodes compare it with their clocks only for
+	// monitoring, and to choose between error statuses.
 	IngestedAt time.Time `json:"ingested_at,omitzero"`
 	// PartTarget is the rendition's PART-TARGET, and Parts divide the body. A segment without parts has neither.
 	PartTarget time.Duration `json:"part_target,omitempty"`

@@ -38,8 +38,8 @@ func (h *history) resolveDeferredSegment(next *verifiedSegment, duration time.Du
 		return
 	}
 	if sample := &deferred.sample; next != nil && next.synthetic && next.info.Instance != deferred.instance {
-		// next has the upload time of its last part.
-		resumeTime := next.info.UploadStart.Add(h.viewer.options.ClockOffset - duration)
+		// The outage ended when the encoder of next began its segment 0, even if the relay has omitted that. next has the upload time of its last part.
+		resumeTime := next.info.UploadStart.Add(h.viewer.options.ClockOffset - time.Duration(next.info.Number+1)*duration)
 		if wait := min(resumeTime.Sub(sample.UploadStart), sample.Delay); wait > duration*3/2 {
 			h.outage = report.Interval{Start: sample.UploadStart, End: resumeTime}
 			sample.UploadStart, sample.Delay = sample.UploadStart.Add(wait), sample.Delay-wait

@@ -12,8 +12,10 @@ The rest of [N186](n186-reloaded-peer-listen.md).
 
 **Cost.** Children now move to the new address at the reload, and so reconnect once more.
 
-**Still open.** An address that cannot be bound, such as a wildcard with the present port, stays closed until the restart, with a warning in the log.
-A port of another process cannot be opened at all. For the wildcard, the node would have to replace its listener, and restore it after a failure; there was no time to try that.
-`TestReloadedWildcardPeerListenAnswersAtThePresentPort` is expected to fail.
+**An address that could not be bound** stayed closed until the restart. A wildcard with the present port overlaps the node's own listener, so both sockets now have `SO_REUSEPORT` for the moment of the bind.
+That needs no replacement of the listener, and so refuses no connection. Any other failure is retried every second, so a port opens when its previous owner releases it.
+The tests are `TestReloadedWildcardPeerListenAnswersAtThePresentPort` and `TestReloadedPeerListenOpensWhenItsPortIsReleased`.
+
+**Limit.** While another listener has the port, no program can answer there. The log has a warning.
 
 **Test.** `TestReloadedPeerListenAnswersBeforeTheRestart` in `internal/node`. The tester's reproduction passes. So do that of N186, and that of N242, another tester's find of the same bug with an edge that restarts.

@@ -9,8 +9,10 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -58,7 +60,9 @@ type Server struct {
 	mux       *http.ServeMux
 	server    *http.Server
 	listener  net.Listener
-	tlsConfig *tls.Config
+	// rawListener is the socket of listener.
+	rawListener syscall.RawConn
+	tlsConfig   *tls.Config
 	// clients maps each open net.Conn to its *clientCredential.
 	clients       sync.Map
 	onReported    func(topic string, value json.RawMessage)
@@ -89,26 +93,40 @@ type Server struct {
 	topics, subscriberTopics Topics
 }
 
-func bindAddress(address string, logger *slog.Logger) (net.Listener, error) {
-	socket, err := (&net.ListenConfig{Control: configureSocket}).Listen(context.Background(), "tcp", address)
+// bindAddress returns a listener at address, and its socket. address may overlap that of overlapped, unless that is nil.
+func bindAddress(address string, overlapped syscall.RawConn, logger *slog.Logger) (net.Listener, syscall.RawConn, error) {
+	socket, err := (&net.ListenConfig{Control: func(network, address string, created syscall.RawConn) error {
+		if overlapped != nil {
+			setPortReuse(overlapped, true)
+			setPortReuse(created, true)
+		}
+		return configureSocket(network, address, created)
+	}}).Listen(context.Background(), "tcp", address)
+	if overlapped != nil { // No other socket may share the port afterwards.
+		setPortReuse(overlapped, false)
+	}
 	if err != nil {
-		return nil, fmt.Errorf("listen for peers: %w", err)
+		return nil, nil, fmt.Errorf("listen for peers: %w", err)
+	}
+	raw, _ := socket.(syscall.Conn).SyscallConn() // It fails only for a closed socket.
+	if overlapped != nil {
+		setPortReuse(raw, false)
 	}
 	if err := checkCongestionControl(socket); err != nil && !socket.Addr().(*net.TCPAddr).IP.IsLoopback() {
 		logger.Warn("BBR is unavailable, so long links with packet loss will fall behind; see the kernel settings in docs/deployment.md", "error", err)
 	}
-	return listener.New(burstListener{socket}, logger), nil
+	return listener.New(burstListener{socket}, logger), raw, nil
 }
 
 // Listen binds the address. Connections wait until Start.
 func Listen(options ServerOptions) (*Server, error) {
-	socket, err := bindAddress(options.Address, options.Logger)
+	socket, raw, err := bindAddress(options.Address, nil, options.Logger)
 	if err != nil {
 		return nil, err
 	}
 	metrics := promauto.With(options.Registerer)
 	s := &Server{
-		startedAt: time.Now(), store: options.Store, mux: http.NewServeMux(), listener: socket,
+		startedAt: time.Now(), store: options.Store, mux: http.NewServeMux(), listener: socket, rawListener: raw,
 		refreshDue: make(chan struct{}, 1), watchers: map[*watcher]struct{}{}, newestWatchers: map[string]*watcher{},
 		stop: func() {}, tlsConfig: options.TLS, onReported: options.OnReported, onChildLost: options.OnChildLost, topicDigester: options.ComputeTopicDigests,
 		segmentsSent: metrics.NewCounter(prometheus.CounterOpts{
@@ -159,8 +177,13 @@ func (s *Server) Start(source Source) {
 }
 
 // AddListener makes a started server answer at address too, until the caller closes the result. Accepted connections outlast that.
+// address may overlap the server's own, as a wildcard with the same port does.
 func (s *Server) AddListener(address string, logger *slog.Logger) (net.Listener, error) {
-	socket, err := bindAddress(address, logger)
+	var overlapped syscall.RawConn
+	if _, port, _ := net.SplitHostPort(address); port == strconv.Itoa(s.Addr().(*net.TCPAddr).Port) {
+		overlapped = s.rawListener
+	}
+	socket, _, err := bindAddress(address, overlapped, logger)
 	if err == nil {
 		go func() { _ = s.server.ServeTLS(socket, "", "") }()
 	}

@@ -18,6 +18,13 @@ func configureSocket(_, _ string, socket syscall.RawConn) error {
 	})
 }
 
+// setPortReuse sets SO_REUSEPORT. A socket can be bound to an address that overlaps another's while both have it.
+func setPortReuse(socket syscall.RawConn, isEnabled bool) {
+	_ = socket.Control(func(fd uintptr) { // A failure shows as that of the bind.
+		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, map[bool]int{true: 1}[isEnabled])
+	})
+}
+
 // checkCongestionControl returns an error if the kernel refused BBR for listener.
 func checkCongestionControl(listener net.Listener) (err error) {
 	socket, err := listener.(syscall.Conn).SyscallConn()

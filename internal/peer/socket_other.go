@@ -9,6 +9,8 @@ import (
 
 func configureSocket(_, _ string, _ syscall.RawConn) error { return nil }
 
+func setPortReuse(syscall.RawConn, bool) {}
+
 func restartCongestionControl(net.Conn) {}
 
 func checkCongestionControl(net.Listener) error { return nil }

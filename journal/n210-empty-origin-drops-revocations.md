@@ -13,8 +13,9 @@ It asks the edges until all recipients have answered, so the problem also appear
 
 **Limit.** If no edge with the rule runs when the empty origin starts, the origin completes, and only the problem shows the loss. No fix is possible: every copy of the rule is then lost or unreachable, as in a new cluster whose origin must start first.
 
-**Still open.** An origin that restarts after only some of the revocations were repeated, or after a new one, no longer counts as empty. The problem disappears, and an edge with an empty disk admits the other subjects.
-A fix must store that state on disk, for which there was no time. `TestRestartedOriginStillWaitsForRevocationsThatWereNotRepeated` is expected to fail.
+**A restart of that origin.** One that restarted after only some of the revocations were repeated, or after a new one, no longer counted as empty. The problem disappeared, and an edge with an empty disk admitted the other subjects.
+The origin now writes `audience/v1/revocations-incomplete.json` before its first rule, and removes it once every recipient has answered and has no rule that it lacks. Older programs ignore the file.
+Checking the edges at every start would need no file, but would let one edge delay any origin that starts. The test is `TestRestartedOriginStillWaitsForRevocationsThatWereNotRepeated`.
 
 **Protocol.** A node's report has the new member `revocation_holders`, which older programs ignore.
 

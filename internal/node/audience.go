@@ -26,7 +26,7 @@ type audienceRole struct {
 	*audience.Tracker
 	peers          *peer.Server
 	isOrigin       bool
-	revocationFile *stateFile
+	revocationFile *revocationFile
 	// revocationsChanged signals that revocationFile is out of date.
 	revocationsChanged chan struct{}
 
@@ -40,7 +40,6 @@ func (n *Node) startAudienceRole() *audienceRole {
 	a := &audienceRole{Tracker: audience.NewTracker(n.self.Name, n.logger), peers: n.peers, isOrigin: n.self.Tier == config.TierOrigin, revocationsChanged: make(chan struct{}, 1)}
 	a.BeginRevocationSync()
 	n.peers.Publish(peer.CompletenessTopic, json.RawMessage("false"))
-	a.revocationFile = n.newStateFile("revocations.json", func() any { return a.Revocations.List() })
 	publishShard := func(topic string, shardIndex int, rules audience.Rules) {
 		n.peers.PublishAll(buildRuleTopics(topic, shardIndex, rules))
 	}
@@ -49,9 +48,7 @@ func (n *Node) startAudienceRole() *audienceRole {
 		publishShard(revocationTopic, shardIndex, rules)
 		wakeup.Send(a.revocationsChanged)
 	}
-	var saved audience.Rules
-	a.revocationFile.load(&saved)
-	a.Revocations.Merge(saved)
+	a.revocationFile = n.openRevocationFile(&a.Revocations, a.isOrigin)
 
 	operators := []credentials.Role{credentials.RoleOperator}
 	n.peers.Handle("POST "+audience.RevocationsPath, operators, a.serveRevocation)

@@ -2,6 +2,8 @@ package node
 
 import (
 	"errors"
+	"io/fs"
+	"os"
 	"testing"
 
 	"github.com/segrelay/segrelay/internal/config"
@@ -20,10 +22,19 @@ func TestRestartedOriginStillWaitsForRevocationsThatWereNotRepeated(t *testing.T
 	testutil.Must(t, revokeSubject(t, files, "other"))
 	waitForRevocationHolders(t, replaced, "edge-2")
 	replaced.Close()
-	startNodeInProcess(t, files, "origin-1", dataDirectory)
-	var violation error
-	if reason := fetchReason(t, startNodeInProcess(t, files, "edge-1", t.TempDir()), joinPath); reason != "catching-up" && reason != "revoked" {
-		violation = errors.New("edge-1 accepted the token of a revoked subject, and answered with the reason " + reason)
+	restarted := startNodeInProcess(t, files, "origin-1", dataDirectory)
+	waitForRevocationHolders(t, restarted, "edge-2")
+	edge := startNodeInProcess(t, files, "edge-1", t.TempDir())
+	if reason := fetchReason(t, edge, joinPath); reason != "catching-up" {
+		t.Fatalf("expected the reason catching-up for the token of a revoked subject, got %q", reason)
 	}
-	testutil.ExpectIntermittentFailure(t, "N210", violation) // A slow start also gives catching-up.
+	testutil.Must(t, revokeSubject(t, files, "pirate"))
+	waitForRevocationHolders(t, restarted)
+	waitForReason(t, edge, joinPath, "revoked")
+	testutil.WaitUntil(t, revocationTimeout, func() error {
+		if _, err := os.Stat(restarted.audience.revocationFile.marker.path); !errors.Is(err, fs.ErrNotExist) {
+			return errors.New("expected no marker of incomplete revocations after all were repeated")
+		}
+		return nil
+	})
 }

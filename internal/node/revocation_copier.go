@@ -9,6 +9,7 @@ import (
 	"github.com/segrelay/segrelay/internal/audience"
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/replication/protocol"
+	"github.com/segrelay/segrelay/internal/wakeup"
 )
 
 const (
@@ -24,14 +25,12 @@ type revocationCopier struct {
 	node *Node
 	// isSaved is true once the revocations are on disk, either complete or after one attempt to copy them.
 	isSaved atomic.Bool
-	// mayHaveLostRules is true from a start without rules, as with an empty disk, until no replica has one that the origin lacks.
-	mayHaveLostRules bool
-	// holders names the edges that had such a rule at the last attempt while mayHaveLostRules was true.
+	// holders names the edges that had a rule which the origin lacked, at the last attempt while revocationFile.mayHaveLostRules was true.
 	holders atomic.Pointer[[]string]
 }
 
 func (n *Node) startRevocationCopier() *revocationCopier {
-	c := &revocationCopier{node: n, mayHaveLostRules: len(n.audience.Revocations.List()) == 0}
+	c := &revocationCopier{node: n}
 	c.holders.Store(new([]string))
 	completed := n.audience.GetRevocationSync()
 	attempted, markAttempted := context.WithCancel(context.Background())
@@ -63,9 +62,10 @@ func (n *Node) startRevocationCopier() *revocationCopier {
 // A quorum assumes that its members have kept their disks, so an origin that may have lost rules needs those of every replica that answers.
 func (c *revocationCopier) copyRevocations(ctx context.Context) {
 	self, revocations := c.node.self.Name, &c.node.audience.Revocations
+	mayHaveLostRules := &c.node.audience.revocationFile.mayHaveLostRules
 	replicas := audience.ListRevocationReplicas(c.node.cluster.Load())
 	others := slices.DeleteFunc(slices.Clone(replicas), func(node config.Node) bool {
-		return node.Name == self || node.Tier == config.TierEdge && c.node.audience.GetRevocationSync() == nil && !c.mayHaveLostRules
+		return node.Name == self || node.Tier == config.TierEdge && c.node.audience.GetRevocationSync() == nil && !mayHaveLostRules.Load()
 	})
 	answers := audience.Client{Bundle: c.node.bundle, Timeout: revocationCopyTimeout}.FetchRevocations(ctx, others, revocations.ComputeDigest())
 	for _, node := range others {
@@ -75,13 +75,17 @@ func (c *revocationCopier) copyRevocations(ctx context.Context) {
 		}
 	}
 	var holders []string
-	if c.mayHaveLostRules {
+	if mayHaveLostRules.Load() {
 		for _, node := range others {
 			if node.Tier == config.TierEdge && !revocations.IncludesRevocations(answers[node.Name]) {
 				holders = append(holders, node.Name)
 			}
 		}
-		c.mayHaveLostRules = len(holders) > 0 || len(answers) < len(others)
+		if len(holders) == 0 && len(answers) == len(others) {
+			if mayHaveLostRules.Store(false); len(revocations.List()) > 0 {
+				wakeup.Send(c.node.audience.revocationsChanged) // The next save removes the marker.
+			}
+		}
 	}
 	if c.holders.Store(&holders); len(holders) == 0 && replicas.IsReadQuorum(func(name string) bool {
 		rules, hasAnswered := answers[name]

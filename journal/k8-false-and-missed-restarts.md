@@ -34,6 +34,9 @@ With ffmpeg behind nginx, four restarts of a single-file origin gave three disco
 
 **Limits.** An undated encoder whose constant input repeats its bytes, and whose first two playlists the pull has missed, sends what a trailing backup origin sends. It is ignored for up to 30 segments.
 
+**A later review of the pull's case** found no safe rule, and built none. Such an encoder differs from a backup origin that trails by the same count in no request or response. Following both at once would publish up to 30 segments
+twice after every change to a trailing backup, whereas the wait repeats nothing. `Last-Modified` does not tell them apart, because a trailing backup writes its files later too.
+
 **Tests.** `TestOvertakenFirstUploadsAreNotARestart`, `TestDelayedAndRepeatedPartsAreNotARestart`, `TestRestartThatContinuesThePlaylistGetsADiscontinuity` and `TestPlaylistWithOneEntryGetsNoDiscontinuity` in `internal/ingest/hlspush`;
 `TestPullTellsRestartsFromOldCopies` in `internal/ingest/hlspull`.
 The two cases that no rule can decide are the expected failures `TestTwoProcessesWithOneSegmentEachGetADiscontinuity` and `TestPullFollowsAnUnseenRestartThatRepeatsItsBytes` in those packages.

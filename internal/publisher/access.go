@@ -15,6 +15,8 @@ import (
 
 var errNoCredentials = errors.New("the request has no credentials: send the stream's ingest token as a Bearer token or as the Basic password, or with RTMPS as STREAM?token=TOKEN")
 
+var errUnlistedStream = errors.New("is not in ingest.allowed_streams")
+
 // getToken returns the Bearer token or the Basic password of request, or "".
 func getToken(request *http.Request) string {
 	if _, password, isBasic := request.BasicAuth(); isBasic {
@@ -41,6 +43,15 @@ func (p *Publisher) authorizeStream(request *http.Request, name string) error {
 	return nil
 }
 
+// authorizeEnd is authorizeStream for the end of a stream, which a reload may have removed from ingest.allowed_streams while it was live.
+func (p *Publisher) authorizeEnd(request *http.Request, name string) error {
+	err := p.authorizeStream(request, name)
+	if err != nil && errors.Is(asRefusal(err).error, errUnlistedStream) { // That check is the last, so the token was accepted.
+		return nil
+	}
+	return err
+}
+
 // authorizeToken checks that a client with token may write the stream called name, which is valid.
 func (p *Publisher) authorizeToken(isRequired bool, token, name string) error {
 	switch {
@@ -57,7 +68,7 @@ func (p *Publisher) checkAllowed(name string) error {
 		return &refusal{http.StatusForbidden, reasonUnauthorized, errors.New("expected the name of a stream, got an ingest token")}
 	}
 	if !p.cluster.Load().Ingest.AllowsStream(name) {
-		return &refusal{http.StatusForbidden, reasonUnauthorized, fmt.Errorf("stream %s is not in ingest.allowed_streams", name)}
+		return &refusal{http.StatusForbidden, reasonUnauthorized, fmt.Errorf("stream %s %w", name, errUnlistedStream)}
 	}
 	return nil
 }

@@ -18,8 +18,8 @@ func (p *Publisher) newHandler(gatherer prometheus.Gatherer) http.Handler {
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
 	mux.Handle("GET /v1/status", p.requireMonitor(http.HandlerFunc(p.serveStatus)))
 	mux.Handle("GET /metrics", p.requireMonitor(promhttp.HandlerFor(gatherer, promhttp.HandlerOpts{DisableCompression: true})))
-	mux.Handle("POST /v1/streams/{stream}/end", p.serveAction("end", (*stream).end))
-	mux.Handle("POST /v1/streams/{stream}/takeover", p.serveAction("takeover", (*stream).takeOver))
+	mux.Handle("POST /v1/streams/{stream}/end", p.serveAction("end", p.authorizeEnd, (*stream).end))
+	mux.Handle("POST /v1/streams/{stream}/takeover", p.serveAction("takeover", p.authorizeStream, (*stream).takeOver))
 	// Without this, any web page could post to a publisher on the browser's loopback interface.
 	return http.NewCrossOriginProtection().Handler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// Uploads bypass the mux, which would redirect a path with ".." instead of refusing it.
@@ -52,10 +52,10 @@ func writeRefusal(writer http.ResponseWriter, refused *refusal) {
 }
 
 // serveAction serves an operator's action on one stream.
-func (p *Publisher) serveAction(actionName string, action func(*stream, context.Context) error) http.HandlerFunc {
+func (p *Publisher) serveAction(actionName string, authorize func(*http.Request, string) error, action func(*stream, context.Context) error) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		name := request.PathValue("stream")
-		err := p.authorizeStream(request, name)
+		err := authorize(request, name)
 		var target *stream
 		if err == nil {
 			target, err = p.acquireStream(name)

@@ -22,7 +22,8 @@ func TestDefaultShakaLeavesASilentEdgeInTime(t *testing.T) {
 	viewers := startViewers(t, live.getJoinURL(), defaultShaka)
 	waitUntilPlaying(t, viewers)
 	faultTime := injectFault(t, pauseFault, live.home, viewers)
-	testutil.ExpectFailure(t, "K24", viewers[0].checkPlayback(faultTime, time.Now(), computeMaxFreeze(promisedDelay)))
+	// A player that stalled before the fault has enough buffer to stay within the limit.
+	testutil.ExpectIntermittentFailure(t, "K24", viewers[0].checkPlayback(faultTime, time.Now(), computeMaxFreeze(promisedDelay)))
 	waitUntilPlaying(t, viewers)
 	requirePlayback(t, viewers[0], faultTime, maxShakaTimeoutFreeze)
 }

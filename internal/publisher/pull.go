@@ -48,6 +48,7 @@ func (p *Publisher) pullStream(name string, options hlspull.Options) {
 	}
 	defer input.Close()
 	options.PublishedRecords = p.findPublishedRecords(input.stream)
+	options.IsKnownStream = len(options.PublishedRecords) > 0 || p.isKnownStream(input.stream)
 	hlspull.Run(p.connections, options, pullOutput{input})
 }
 
@@ -75,6 +76,19 @@ func (p *Publisher) findPublishedRecords(owner *stream) map[string]*segment.Reco
 		}
 	}
 	return records
+}
+
+// originTimeout is how long a pull waits for an origin before it takes its stream for a new one.
+const originTimeout = time.Second
+
+// isKnownStream returns hlspull.Options.IsKnownStream from the data directory, or else from the origins.
+func (p *Publisher) isKnownStream(owner *stream) bool {
+	owner.mu.Lock()
+	hasNames := len(owner.uploads.TakeSnapshot().Names) > 0
+	owner.mu.Unlock()
+	ctx, cancel := context.WithTimeout(p.connections, originTimeout)
+	defer cancel()
+	return hasNames || waitUntil(ctx, func() bool { return p.replicator.WatchOrigins(owner.name).IsReachable }) && len(p.replicator.WatchOrigins(owner.name).NewestMSNs) > 0
 }
 
 // pullOutput implements hlspull.Output.

@@ -58,6 +58,9 @@ type follower struct {
 	resources map[string]bool
 	copies    resourceCopies
 	hint      *prefetch
+	// mustProveLiveness is true until a playlist has another segment than firstEnd. See awaitsProgress.
+	mustProveLiveness bool
+	firstEnd          *playlistEnd
 	// start is nil in a resumed stream, and after the first playlist was relayed. firstText is the first that was
 	// fetched, and restartDeadline ends the wait for another. See awaitsRestart.
 	start           *streamStart
@@ -144,6 +147,10 @@ func (f *follower) relayPlaylist(ctx context.Context, fetched response, playlist
 	if err != nil || len(media.Entries) == 0 {
 		return err
 	}
+	if f.awaitsProgress(media) {
+		f.media.TargetDuration = media.TargetDuration // It determines the poll interval.
+		return nil
+	}
 	if f.awaitsRestart(ctx, media, fetched) {
 		return errAwaitsRestart
 	}
@@ -183,7 +190,7 @@ func (f *follower) relayPlaylist(ctx context.Context, fetched response, playlist
 			missing = fmt.Sprintf("one or more segments after segment %d", expectedMSN)
 		}
 		f.puller.reportError(ctx, fmt.Errorf("%s of %s were not published: they expired while the publisher was down", missing, f.path))
-	} else if f.text != nil && (result == progressRestarts || f.cursor.nextMSN != expectedMSN || f.media.EndList) {
+	} else if f.relayedURL != "" && (result == progressRestarts || f.cursor.nextMSN != expectedMSN || f.media.EndList) {
 		// A restarted encoder writes new files under the old names.
 		f.puller.reportError(ctx, f.runUploads(f.getTimeout()))
 		if result == progressRestarts {

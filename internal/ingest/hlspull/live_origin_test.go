@@ -63,7 +63,12 @@ func resumeFromRecords(t *testing.T, sourcePath string, records map[string]*segm
 }
 
 // recordPull is resumeFromRecords, but also returns the reported problems.
-func recordPull(t *testing.T, sourcePath string, records map[string]*segment.Record, duration time.Duration, getBody func(*http.Request, time.Duration) string) (recorder *timedRecorder) {
+func recordPull(t *testing.T, sourcePath string, records map[string]*segment.Record, duration time.Duration, getBody func(*http.Request, time.Duration) string) *timedRecorder {
+	return recordPullWithOptions(t, sourcePath, Options{PublishedRecords: records}, duration, getBody)
+}
+
+// recordPullWithOptions is recordPull with options, whose Source it sets.
+func recordPullWithOptions(t *testing.T, sourcePath string, options Options, duration time.Duration, getBody func(*http.Request, time.Duration) string) (recorder *timedRecorder) {
 	synctest.Test(t, func(t *testing.T) {
 		var network memorynetwork.Network
 		listener, output := network.Listen(), &timedRecorder{startedAt: time.Now()}
@@ -84,7 +89,8 @@ func recordPull(t *testing.T, sourcePath string, records map[string]*segment.Rec
 		client.transport.DialContext, client.transport.Proxy = network.DialContext, nil
 		ctx, cancel := context.WithTimeout(t.Context(), duration)
 		defer cancel()
-		runWithClient(ctx, Options{Source: source, PublishedRecords: records}, output, client)
+		options.Source = source
+		runWithClient(ctx, options, output, client)
 		recorder = output
 	})
 	return recorder

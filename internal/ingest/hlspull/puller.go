@@ -45,6 +45,9 @@ type Options struct {
 	AllowedHosts []string
 	// PublishedRecords holds the last record that an earlier process published, by local playlist path.
 	PublishedRecords map[string]*segment.Record
+	// IsKnownStream is true if the stream had media before this process started. Without PublishedRecords, a source
+	// that exists at the start is then relayed only once it lists another segment.
+	IsKnownStream bool
 }
 
 // ParseSource parses the URL of a multivariant or media playlist. Its error omits text, which may hold credentials.
@@ -197,12 +200,12 @@ func (p *puller) updateFollowers(ctx context.Context) {
 			started.cursor, started.published = cursor{isResumed: true, nextMSN: published.Source.Number}, published.Source
 			started.copies = newResourceCopies(published)
 		} else {
-			started.start = start
+			started.start, started.mustProveLiveness = start, p.options.IsKnownStream && len(p.options.PublishedRecords) == 0
 			start.pendingCount.Add(1)
 		}
 		started.newestURL.Store(target)
 		p.followers[localPath] = started
 		p.workers.Go(func() { started.run(followerContext) })
 	}
-	p.options.PublishedRecords = nil
+	p.options.PublishedRecords, p.options.IsKnownStream = nil, false
 }

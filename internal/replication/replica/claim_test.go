@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/replication/lease"
 	"github.com/segrelay/segrelay/internal/replication/replicationtest"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 // startLateWriter returns a replica whose writer has just delivered a 6 s segment after 11 s, for the second time.
@@ -154,6 +156,25 @@ func TestRestartedOriginVetoesItsPeerOnlyWithEvidence(t *testing.T) {
 			t.Errorf("%s: expected consent to be %t, got the refusal %q", name, test.expectsConsent, refusal)
 		}
 	}
+}
+
+func TestRestartedOriginKeepsAWriterThatOnlyItsSlowPeerFindsLate(t *testing.T) {
+	asking := startLateWriter(false)
+	request := asking.BuildConsentRequest("final", replication.Claim{Epoch: epochB}, asking.now)
+	if !request.IsWriterLate {
+		t.Fatalf("expected a finding of lateness, got %+v", request)
+	}
+	peerMSN := asking.BuildInventory("final").Progress.Current.MSN
+	restarted := newTestReplica(0, startLateWriter(false).state)
+	for index := range uint64(4) {
+		restarted.advanceTime(6 * time.Second)
+		restarted.uploadSegment(replicationtest.SealSegment(epochA, peerMSN+1+index))
+	}
+	var violation error
+	if restarted.AcceptClaim("final", request, restarted.now).Refusal == "" {
+		violation = errors.New("the origin consented, although it has four punctual segments that its peer lacks")
+	}
+	testutil.ExpectFailure(t, "N287", violation)
 }
 
 func TestRepeatedPausesDoNotRenewASilentWriter(t *testing.T) {

@@ -171,15 +171,15 @@ The publishers' segments shared MSNs until a new grant 21 s later. That happened
 
 - A partition still lowers the link's estimate.
 - A restarted publisher reports old MSNs as "lost unless an earlier process uploaded them" when it becomes the writer, even minutes later. That happened in 18 of the 21 runs on `c476367` whose logs were kept.
-- The checker does not record when a publisher pulls a file, and on a starved machine its encoder can [overlap two runs](starved-writer.md).
+- On a starved machine, the checker's encoder can [overlap two runs](starved-writer.md).
 
 ## Seed 27008 at full length
 
-All 30 episodes ran once at 6277f03, on ten cores of a shared machine. Only the second result has been traced.
+All 30 episodes ran once at 6277f03, on ten cores of a shared machine. Only the first two results have been traced.
 
 | Rule or target | Count | Examples |
 |---|---|---|
-| **Violated** `published-or-reported` | 3 | Segments that a writer accepted within a second before it was fenced, once as a split network healed, were neither listed nor named in `problems`. It named others of that moment |
+| **Violated** `published-or-reported` | 3 | Segments that a writer accepted within a second before it was fenced, once as a split network healed, were neither listed nor named in `problems`. It named others of that moment. [The rule was wrong](lead-unreported-segments-at-a-fence.md) for pulled segments |
 | **Violated** `no-replay` | 1 | A takeover's first audio began 1.1 s before the start of the writer's last. That is [N281](n281-takeover-repeats-leading-audio.md) |
 | Missed `edge-crash-delay` | 2 | 2.59 s for a polling viewer's subtitles, against 2.5 s |
 | Missed `no-spurious-failover` | 7 | |

@@ -44,6 +44,8 @@ type History struct {
 
 	Nodes   []Node
 	Uploads []Upload
+	// Pulls holds the publishers' requests for the segments of a pulled stream.
+	Pulls []Pull `json:",omitempty"`
 	// Parts holds the uploaded parts. Index is that of their segment.
 	Parts []Upload
 	// Frames holds what was sent by RTMP, SRT or streamed fMP4. Uploads and Parts then hold
@@ -135,6 +137,12 @@ func (t Track) GetKind() Kind {
 type Content struct {
 	Size   int64
 	Digest uint64
+}
+
+// Pull is a response with which a publisher got a segment from its encoder's web server.
+type Pull struct {
+	Content
+	End time.Duration
 }
 
 // Upload is one complete media segment or initialization section that an

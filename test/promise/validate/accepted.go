@@ -37,12 +37,16 @@ func validateAcceptedUploads(x *index, result *Result) {
 			uploadsByTrack[upload.Track] = append(uploadsByTrack[upload.Track], &x.Uploads[i])
 		}
 	}
+	pulledAt := map[history.Content]time.Duration{}
+	for _, pull := range slices.Backward(x.Pulls) {
+		pulledAt[pull.Content] = pull.End
+	}
 	for track, uploads := range uploadsByTrack {
 		slices.SortFunc(uploads, func(a, b *history.Upload) int { return cmp.Compare(a.Start, b.Start) })
 		reports, unfetched := x.listLossReports(track), x.listUnfetchedListings(track)
 		samples := slices.DeleteFunc(slices.Clone(x.PublisherSamples), func(sample history.PublisherSample) bool { return sample.Track != track })
 		for _, upload := range uploads {
-			before, after := findEnclosingSamples(samples, upload)
+			before, after := findEnclosingSamples(samples, upload, max(upload.End, pulledAt[upload.Content]))
 			if x.hasStandby(track.Stream) && (before.Role != "active" || after.Role != "active") {
 				continue
 			}
@@ -64,14 +68,15 @@ func validateAcceptedUploads(x *index, result *Result) {
 	}
 }
 
-// findEnclosingSamples returns the last sample of upload's publisher before upload and the first after it.
-func findEnclosingSamples(samples []history.PublisherSample, upload *history.Upload) (before, after history.PublisherSample) {
+// findEnclosingSamples returns the last sample of upload's publisher before upload and the first after receivedAt.
+// A publisher receives a pulled segment only with its first request for it, which may follow its demotion.
+func findEnclosingSamples(samples []history.PublisherSample, upload *history.Upload, receivedAt time.Duration) (before, after history.PublisherSample) {
 	for _, sample := range samples {
 		switch {
 		case sample.Publisher != upload.Publisher:
 		case sample.End <= upload.Start:
 			before = sample
-		case sample.Start >= upload.End:
+		case sample.Start >= receivedAt:
 			return before, sample
 		}
 	}

@@ -49,6 +49,15 @@ func TestAcceptedUploadIsPublishedOrReported(t *testing.T) {
 			addProblem(frames+" track 256 in rendition 1080p were not published", 13*second)(h)
 		}
 	}
+	pullAndDemote := func(pullTimes ...time.Duration) func(testHistory) {
+		return func(h testHistory) {
+			for _, at := range pullTimes {
+				h.Pulls = append(h.Pulls, history.Pull{Content: h.Uploads[2].Content, End: at})
+			}
+			h.PublisherSamples = append(h.PublisherSamples, h.PublisherSamples[1])
+			h.PublisherSamples[2].Interval, h.PublisherSamples[2].Role = history.Interval{Start: 15 * second, End: 15 * second}, "standby"
+		}
+	}
 	runRuleCases(t, "published-or-reported", func(h testHistory) {
 		h.IngestEnd = time.Minute
 		h.Uploads = append(h.Uploads, history.Upload{Track: testTrack, Publisher: "publisher-2"})
@@ -60,6 +69,9 @@ func TestAcceptedUploadIsPublishedOrReported(t *testing.T) {
 	}, []ruleCase{
 		{"dropped silently", true, func(testHistory) {}},
 		{"dropped by the standby", false, func(h testHistory) { h.PublisherSamples[1].Role = "standby" }},
+		{"pulled after the last sample of the writer", false, pullAndDemote(14 * second)},
+		{"pulled before the last sample of the writer, and again later", true, pullAndDemote(13*second, 14*second)},
+		{"never pulled", true, pullAndDemote()},
 		{"reported by name", false, addProblem("segment 1080p/segment7.ts was not published", 13*second)},
 		{"another file is reported", true, addProblem("segment 1080p/segment8.ts was not published", 13*second)},
 		{"an earlier run's file is reported", true, addProblem("segment 1080p/segment7.ts was not published", 5*second)},

@@ -22,6 +22,7 @@ func (p Publisher) FormatPullURL(stream string) string {
 // pullOrigin is a web server to which an encoder uploads, and from which a publisher pulls.
 // A file appears when its upload is complete, and a new run removes the files of the previous one.
 type pullOrigin struct {
+	recorder *history.Recorder
 	// files maps a path to a *[]byte.
 	files sync.Map
 }
@@ -44,6 +45,10 @@ func (o *pullOrigin) ServeHTTP(writer http.ResponseWriter, request *http.Request
 		}
 	} else if body, found := o.files.Load(path); found {
 		http.ServeContent(writer, request, path, time.Time{}, bytes.NewReader(*body.(*[]byte)))
+		if strings.Contains(path, "/segment") {
+			pull := history.Pull{Content: describeContent(*body.(*[]byte)), End: o.recorder.Now()}
+			o.recorder.Update(func(h *history.History) { h.Pulls = append(h.Pulls, pull) })
+		}
 	} else {
 		http.NotFound(writer, request)
 	}

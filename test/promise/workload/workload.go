@@ -134,7 +134,7 @@ func Start(options Options, recorder *history.Recorder) *Workload {
 // startEncoders starts the encoders of publisher, which has publisherIndex in Options.Publishers.
 func (w *Workload) startEncoders(publisher Publisher, publisherIndex int) {
 	if w.options.Ingest == IngestPull {
-		w.startServer(publisher.PullAddress, &pullOrigin{})
+		w.startServer(publisher.PullAddress, &pullOrigin{recorder: w.recorder})
 	}
 	for _, stream := range w.streams {
 		if publisherIndex > 0 && stream.name != w.options.Stream {

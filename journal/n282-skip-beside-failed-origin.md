@@ -1,6 +1,6 @@
 # N282: numbers jump when an origin fails while the writer's link is slow
 
-**Found by** CI, as an intermittent failure of `TestStandbyReplacesAWriterWhoseLinkIsSlow` with a hung origin.
+**Found by** CI, as an intermittent failure of `TestStandbyReplacesAWriterWhoseLinkIsSlow` with a hung origin. The case with a dead origin has the same cause, and the same mark.
 
 **Symptom.** The playlists restarted 38 MSNs later at the takeover. With twelve copies of the test on eight busy cores, that happened in 6 of 30 runs at 2ab3227, and in 1 of 30 at d91e3ff.
 
@@ -8,4 +8,5 @@
 
 **Open.** Without the skip one MSN could name two segments, and a longer wait adds to the stall. No other fix was tried.
 
-**Test.** In the cases with a failed origin, that test of `test/durability` marks the skip as an intermittent expected failure. Its other assertions, and the case with healthy origins, are unchanged.
+**Test.** In the cases with a failed origin, that test of `test/durability` marks the skip as an intermittent expected failure. It accepts the skip only if the origin has logged a grant with `skips_msns=true`,
+and the playlists start at most 37 MSNs for each such epoch above the slow writer's last. Its other assertions, and the case with healthy origins, are unchanged.

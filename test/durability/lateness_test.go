@@ -1,10 +1,13 @@
 package durability
 
 import (
+	"errors"
+	"regexp"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/testutil"
@@ -18,6 +21,35 @@ func TestStandbyReplacesAWriterWhoseLinkIsSlow(t *testing.T) {
 	t.Run("healthy origins", func(t *testing.T) { checkSlowLinkTakeover(t, nil) })
 	for name, injectFault := range originFaults {
 		t.Run(name, func(t *testing.T) { checkSlowLinkTakeover(t, injectFault) })
+	}
+}
+
+var skippingGrantPattern = regexp.MustCompile(`epoch granted.* epoch=(\S+) .* skips_msns=true`)
+
+// requireGrantedSkip requires that origin-1 has granted an epoch that skips MSNs, and that no playlist in after starts
+// further above the last MSN of previousWriter than such epochs skip.
+func (b *broadcast) requireGrantedSkip(previousWriter *localcluster.Publisher, after map[string]Playlist) {
+	b.t.Helper()
+	epochs := map[string]bool{}
+	testutil.WaitUntil(b.t, waitTimeout, func() error {
+		for _, match := range skippingGrantPattern.FindAllStringSubmatch(b.origin1.ReadLog(), -1) {
+			epochs[match[1]] = true
+		}
+		if len(epochs) == 0 {
+			return errors.New("the playlists skip MSNs, but the log of origin-1 has no grant with skips_msns=true")
+		}
+		return nil
+	})
+	status, err := FetchStatus(b.t.Context(), previousWriter.URL, streamName)
+	testutil.Must(b.t, err)
+	var sealedMSN uint64
+	for _, rendition := range status.Renditions {
+		sealedMSN = max(sealedMSN, getMSNOrZero(rendition.SealedMSN))
+	}
+	for name, playlist := range after {
+		if maxMSN := sealedMSN + uint64(len(epochs))*(WindowLength+cache.MinListedSegments+1); playlist.FirstMSN > maxMSN {
+			b.t.Errorf("%s starts at MSN %d, expected at most %d after the previous writer's MSN %d", name, playlist.FirstMSN, maxMSN, sealedMSN)
+		}
 	}
 }
 
@@ -48,7 +80,12 @@ func checkSlowLinkTakeover(t *testing.T, injectFault func(*localcluster.Process)
 	if injectFault == nil {
 		b.waitForDiscontinuities(before, 1)
 	} else {
-		testutil.ExpectIntermittentFailure(t, "N282", b.findSkipAtDiscontinuities(before, 1))
+		after := b.waitForUnchangedEntries(before, 1)
+		violation := findSkip(before, after)
+		if violation != nil {
+			b.requireGrantedSkip(slow, after)
+		}
+		testutil.ExpectIntermittentFailure(t, "N282", violation)
 	}
 	t.Logf("the standby's first segment was listed %v after the link became slow", time.Since(slowedAt).Round(time.Millisecond))
 	b.waitForRole(slow, "standby")

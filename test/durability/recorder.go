@@ -49,6 +49,7 @@ type RecordedSegment struct {
 type StreamStatus struct {
 	Role       string `json:"role"`
 	Renditions map[string]struct {
+		SealedMSN    *uint64 `json:"sealed_msn"`
 		PublishedMSN *uint64 `json:"published_msn"`
 		SavedMSN     *uint64 `json:"saved_msn"`
 	} `json:"renditions"`

@@ -95,15 +95,24 @@ func (b *broadcast) fetchPlaylists() map[string]Playlist {
 // that it continues the playlist in before without a changed or skipped entry.
 func (b *broadcast) waitForDiscontinuities(before map[string]Playlist, expectedCount int) {
 	b.t.Helper()
-	if err := b.findSkipAtDiscontinuities(before, expectedCount); err != nil {
+	if err := findSkip(before, b.waitForUnchangedEntries(before, expectedCount)); err != nil {
 		b.t.Error(err)
 	}
 }
 
-// findSkipAtDiscontinuities is waitForDiscontinuities, but returns the error for playlists that have no entry of before.
-func (b *broadcast) findSkipAtDiscontinuities(before map[string]Playlist, expectedCount int) (violation error) {
+// findSkip returns an error for the playlists in after that have no entry of before.
+func findSkip(before, after map[string]Playlist) (violation error) {
+	for name, previous := range before {
+		if after[name].FirstMSN >= previous.NextMSN {
+			violation = errors.Join(violation, fmt.Errorf("%s starts at MSN %d, expected an overlap with the playlist that ended before %d", name, after[name].FirstMSN, previous.NextMSN))
+		}
+	}
+	return violation
+}
+
+// waitForUnchangedEntries is waitForDiscontinuities without findSkip. It returns the playlists.
+func (b *broadcast) waitForUnchangedEntries(before map[string]Playlist, expectedCount int) (after map[string]Playlist) {
 	b.t.Helper()
-	var after map[string]Playlist
 	testutil.WaitUntil(b.t, waitTimeout, func() error {
 		after = b.fetchPlaylists()
 		for name := range before {
@@ -119,14 +128,11 @@ func (b *broadcast) findSkipAtDiscontinuities(before map[string]Playlist, expect
 		return nil
 	})
 	for name, previous := range before {
-		if after[name].FirstMSN >= previous.NextMSN {
-			violation = errors.Join(violation, fmt.Errorf("%s starts at MSN %d, expected an overlap with the playlist that ended before %d", name, after[name].FirstMSN, previous.NextMSN))
-		}
 		for msn := after[name].FirstMSN; msn < previous.NextMSN; msn++ {
 			if expected, actual := previous.FileNames[msn], after[name].FileNames[msn]; actual != expected {
 				b.t.Errorf("%s MSN %d: expected %q, got %q", name, msn, expected, actual)
 			}
 		}
 	}
-	return violation
+	return after
 }

@@ -7,7 +7,7 @@ within `TestPartSchedules`, after two failures, so the other families were not r
 
 | Seed | Violation | Cause |
 |---|---|---|
-| 5000556 | A shield left a healthy origin | The writer was cut off between its two uploads of a segment's last part, so one origin lacked it. The check excuses that only for earlier parts. It was not changed |
+| 5000556 | A shield left a healthy origin | The writer was cut off between its two uploads of a segment's last part, so one origin lacked it. The failover was right, and the check excused it only for earlier parts. It now does so too if the other origin has closed that segment with more parts, and the seed passes |
 | 5001095 | A shield skipped six numbers | An origin that was a playlist behind got the newest segment first. The seed passes since the fixes of [N232](n232-skip-omits-backlog.md) and [N272](n272-lagging-origin-jumps.md) |
 
 **Durability.** With `SEGRELAY_LONG=1` and `-parallel 1`, `TestPausedPublisherIsFencedAndBecomesStandby` and both cases of `TestStandbyTakesOverWhileOneOriginIsDown` failed, and all other tests passed.

@@ -213,7 +213,11 @@ func (c *cluster) expectRecovery(o *originProcess) (check func()) {
 func (c *cluster) checkFailover(s *shieldProcess, change *failover.Switch) {
 	// A writer that fails between its two uploads of a part leaves one origin behind, and only the other can supply it.
 	lacksPart := slices.ContainsFunc(c.renditionNames, func(name string) bool {
-		return len(getOpenSegment(c.getStore(c.hosts[change.From]), name)) < len(getOpenSegment(c.getStore(c.hosts[change.To]), name))
+		open, other := getOpenSegment(c.getStore(c.hosts[change.From]), name), c.getStore(c.hosts[change.To])
+		// The last part travels with its segment, which closes it on the other origin.
+		held := other.Rendition(streamName, name)
+		lacksLastPart := len(open) > 0 && held != nil && held.Head().MSN == open[0].MSN && held.Head().Epoch == open[0].Epoch && len(held.Head().Parts) > len(open)
+		return lacksLastPart || len(open) < len(getOpenSegment(other, name))
 	})
 	if c.isEnabled[invariantNoFailover] && !lacksPart {
 		c.reportViolation(invariantNoFailover, "%s left %s: %s", s.host.name, change.From, change.Reason)

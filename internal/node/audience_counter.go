@@ -37,13 +37,16 @@ type audienceCounter struct {
 	shared     atomic.Pointer[[]audience.SharedSubject]
 	// isFirstCopySaved is true once the result of the first attempt to copy the other origin's figures is on disk.
 	isFirstCopySaved atomic.Bool
-	// isCopyBlocked is true while an origin that started without figures fails to copy them from an origin that runs.
+	// isIncomplete is true from a start without figures until the first complete copy, also across restarts.
+	isIncomplete atomic.Bool
+	// isCopyBlocked is true while isIncomplete is, and the copy fails although the other origin runs.
 	isCopyBlocked atomic.Bool
 	// Only the goroutine of copyFromOtherOrigins uses copiedAt, the time of its last success, and expiredAt, that of its last Figures.Expire.
 	copiedAt, expiredAt time.Time
-	// saveMu orders the calls of saveFigures, and guards unsavedSince, which is by stream.
-	saveMu       sync.Mutex
-	unsavedSince map[string]time.Time
+	// saveMu orders the calls of saveFigures, and guards hasIncompleteFile and unsavedSince, which is by stream.
+	saveMu            sync.Mutex
+	unsavedSince      map[string]time.Time
+	hasIncompleteFile bool
 
 	mu       sync.Mutex
 	figures  audience.Figures
@@ -56,7 +59,6 @@ func (n *Node) startAudienceCounter() *audienceCounter {
 	c := &audienceCounter{node: n, figures: audience.Figures{}, subjects: audience.NewSubjectTable(), reportedAt: map[string]time.Time{}}
 	c.subjects.Limits = &n.audience.Limits
 	c.loadFigures()
-	isEmpty := len(c.figures) == 0
 	c.addReports()
 	n.peers.Handle("GET "+audience.FiguresPath, []credentials.Role{credentials.RoleOperator, credentials.RoleOrigin}, func(writer http.ResponseWriter, request *http.Request) {
 		c.addReports()
@@ -76,24 +78,27 @@ func (n *Node) startAudienceCounter() *audienceCounter {
 	}
 	repeat(audience.TickInterval, func(context.Context) { c.addReports() })
 	repeat(figuresSaveInterval, func(context.Context) { c.saveFigures() })
-	n.runUntilClose(func(ctx context.Context) { c.runCopies(ctx, isEmpty) })
+	n.runUntilClose(c.runCopies)
 	return c
 }
 
 // runCopies saves the first copy at once, because the operator replaces the other origin's disk when this one is ready.
-func (c *audienceCounter) runCopies(ctx context.Context, startedEmpty bool) {
+func (c *audienceCounter) runCopies(ctx context.Context) {
 	for startedAt := time.Now(); ctx.Err() == nil; {
 		wasComplete := !c.copiedAt.IsZero()
 		c.copyFromOtherOrigins(ctx)
 		isComplete := !c.copiedAt.IsZero()
-		if startedEmpty && !isComplete && time.Since(startedAt) < peerDiscoveryTimeout {
+		if isComplete {
+			c.isIncomplete.Store(false)
+		}
+		if c.isIncomplete.Load() && time.Since(startedAt) < peerDiscoveryTimeout {
 			protocol.Sleep(ctx, peerDiscoveryInterval)
 			continue
 		}
 		if isComplete != wasComplete || !c.isFirstCopySaved.Load() {
 			c.saveFigures()
 		}
-		c.isCopyBlocked.Store(startedEmpty && !isComplete && c.isOtherOriginRunning())
+		c.isCopyBlocked.Store(c.isIncomplete.Load() && c.isOtherOriginRunning())
 		c.isFirstCopySaved.Store(true)
 		if isComplete {
 			protocol.Sleep(ctx, figuresCopyInterval)

@@ -1,10 +1,15 @@
 package node
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/segrelay/segrelay/internal/audience"
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/testutil"
 )
@@ -18,14 +23,32 @@ func TestReplacedOriginIsNotReadyWhileItCannotReachTheRunningOrigin(t *testing.T
 	holder := startNodeInProcess(t, files, "origin-2", t.TempDir())
 	testutil.WaitUntil(t, revocationTimeout, holder.CheckReady)
 	setPeerAddress(files.AllocateAddress()) // Nothing listens there.
-	replaced := startNodeInProcess(t, files, "origin-1", t.TempDir())
-	testutil.WaitUntil(t, revocationTimeout, func() error {
+	directory := t.TempDir()
+	replaced := startNodeInProcess(t, files, "origin-1", directory)
+	checkBlocked := func() error {
 		if err := replaced.CheckReady(); err == nil || !strings.Contains(err.Error(), "cannot copy") {
 			return fmt.Errorf("expected an origin that is not ready because it cannot copy, got %v", err)
 		}
 		return nil
-	})
+	}
+	testutil.WaitUntil(t, revocationTimeout, checkBlocked)
+
+	// Figures from its own children must not make it ready after a restart.
+	counter := replaced.audienceCounter
+	counter.mu.Lock()
+	counted := audience.StreamReport{CounterID: "a", Totals: audience.Totals{Sessions: 1}}
+	counter.figures.AddReports([]audience.Report{{Streams: map[string]audience.StreamReport{"final": counted}}}, time.Now())
+	counter.mu.Unlock()
+	counter.hasChanged.Store(true)
+	replaced.Close()
+	if replaced = startNodeInProcess(t, files, "origin-1", directory); len(replaced.audienceCounter.copyFigures("")) == 0 {
+		t.Fatal("expected saved figures after the restart, got none")
+	}
+	testutil.WaitUntil(t, revocationTimeout, checkBlocked)
 	setPeerAddress(holder.self.PeerListen)
 	testutil.Must(t, replaced.Reload())
 	testutil.WaitUntil(t, revocationTimeout, replaced.CheckReady)
+	if _, err := os.Stat(replaced.newStateFile(incompleteFileName, nil).path); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("expected no %s after the copy, got %v", incompleteFileName, err)
+	}
 }

@@ -19,6 +19,9 @@ const (
 	historySaveInterval, maxUnsavedPointCount           = 30 * time.Minute, 360
 )
 
+// incompleteFileName exists while the saved figures may lack those of the other origin. See audienceCounter.isIncomplete.
+const incompleteFileName = "incomplete.json"
+
 func getHistoryFileName(stream string) string {
 	return filepath.Join(historyDirectory, stream+historyExtension)
 }
@@ -52,6 +55,8 @@ func (c *audienceCounter) loadFigures() {
 		loadFile(getHistoryFileName(stream))
 	}
 	loadFile(changesFileName)
+	c.node.newStateFile(incompleteFileName, nil).load(&c.hasIncompleteFile)
+	c.isIncomplete.Store(len(c.figures) == 0 || c.hasIncompleteFile)
 }
 
 func (c *audienceCounter) saveFigures() {
@@ -59,6 +64,10 @@ func (c *audienceCounter) saveFigures() {
 	defer c.saveMu.Unlock()
 	if !c.hasChanged.Swap(false) {
 		return
+	}
+	isIncomplete, incompleteFile := c.isIncomplete.Load(), c.node.newStateFile(incompleteFileName, func() any { return true })
+	if isIncomplete && !c.hasIncompleteFile {
+		c.hasIncompleteFile = incompleteFile.save() == nil
 	}
 	savedStreams := c.listSavedStreams()
 	c.mu.Lock()
@@ -81,6 +90,8 @@ func (c *audienceCounter) saveFigures() {
 	c.mu.Unlock()
 	if c.node.newStateFile(changesFileName, func() any { return changes }).save() != nil {
 		c.hasChanged.Store(true)
+	} else if !isIncomplete && c.hasIncompleteFile {
+		c.hasIncompleteFile = os.Remove(incompleteFile.path) != nil // The next save tries again.
 	}
 }
 

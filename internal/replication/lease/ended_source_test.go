@@ -31,3 +31,16 @@ func TestNextBroadcastHasItsOwnPeriod(t *testing.T) {
 		t.Errorf("expected a silence timeout of %d segments of 1s, got %v", silencePeriods, actual)
 	}
 }
+
+func TestNextBroadcastDoesNotWaitForAStandbyThatClaimedTheEndedStream(t *testing.T) {
+	for hasBegun, expectsWait := range map[bool]bool{false: false, true: true} {
+		var writer Lease
+		writer.Renew(Segment{Rendition: "video", Number: 100, IsEnd: true}, nil, startTime)
+		if writer.Transfer(startTime); hasBegun {
+			writer.Renew(Segment{Rendition: "video", Number: 101, Duration: time.Second}, nil, startTime)
+		}
+		if remaining := writer.GetRemaining(Deficit{Overdue: 10 * time.Second}, startTime.Add(5*time.Second)); remaining > 0 != expectsWait {
+			t.Errorf("hasBegun=%t: expected a remaining lease: %t, got %v", hasBegun, expectsWait, remaining)
+		}
+	}
+}

@@ -80,11 +80,13 @@ type Lease struct {
 	releasedUntil time.Time
 	// restartedAt is the time of the last Restart of this source's lease, or zero.
 	restartedAt time.Time
+	// followsEnd is true if the previous source had ended at Transfer.
+	followsEnd bool
 }
 
-// Transfer starts the lease of another source, which inherits only the period.
+// Transfer starts the lease of another source, which inherits only the period and an end.
 func (l *Lease) Transfer(now time.Time) {
-	*l = Lease{startedAt: now, initialPeriod: l.getLongestPeriod()}
+	*l = Lease{startedAt: now, initialPeriod: l.getLongestPeriod(), followsEnd: l.hasEnded()}
 }
 
 // HasBegun reports whether the source has delivered a segment since Transfer.
@@ -374,14 +376,15 @@ func (l *Lease) GetRemaining(claimant Deficit, now time.Time) time.Duration {
 	return max(remaining, 0)
 }
 
-// hasEnded reports whether the newest segment of every rendition is its end.
+// hasEnded reports whether the newest segment of every rendition is its end. That may be the previous source's: a standby
+// claims an ended stream, and delivers nothing.
 func (l *Lease) hasEnded() bool {
 	for _, rendition := range l.meters {
 		if !rendition.hasEnded {
 			return false
 		}
 	}
-	return l.HasBegun()
+	return l.HasBegun() || l.followsEnd
 }
 
 // GetCondition returns the renditions that do not keep up.

@@ -4,10 +4,17 @@
 
 **Symptom.** Both encoders sent `EXT-X-ENDLIST`, and the writer's publisher was killed during `end_grace_period`. The playlists never ended. `stream end` on the standby ends them, and so does a restart of the lost publisher. ea79850 has the same fault.
 
-**Cause.** A standby forgets its encoder's end when the grace period is over and another publisher wrote last. It also dropped that end if it held the epoch without having published anything.
+**Cause.** A standby forgot its encoder's end when the grace period was over and another publisher had written last. It could not see whether the origins held an end, and a claim after every grace period would replace the writer at each normal end.
+It also dropped that end if it held the epoch without having published anything.
 
-**Fix, in part.** A standby that holds the epoch now publishes the end, if the writer's media stopped with its own encoder's or earlier. Only a unit test shows that case. The tester's script still fails, because its standby never claims the epoch.
+**Fix.** An origin's answer to a report lists, in the optional field `open_streams`, the streams that another publisher has not ended, and whether that publisher still reports.
+A standby keeps its end while the stream is open and has not advanced since its own encoder ended. It claims the stream when the grace period is over and no origin that answers has had the writer's report for 5 s.
 
-**Open.** The standby cannot see whether the origins already hold an end. If it claimed after every grace period, it would replace the writer at each normal end, or cut that writer's later grace period short. The origins' report needs that state first; there was no time for it.
+With real processes, the playlists ended 60 to 64 s after the encoders with the default grace period, and at most 5 s late with one of 15 s, for a killed, a paused and an ea79850 writer. Without a fault, the standby made no takeover.
+Origins of ea79850 omit the field, so the standby behaves as before until all that answer are upgraded. A normal end was checked with them.
 
-**Tests.** `TestStandbyThatReplacesTheWriterPublishesTheirCommonEnd`, and the expected failure `TestStandbyWithoutBacklogClaimsTheEndOfALostWriter`, in `internal/publisher/sequencer`.
+**Still open.** If the standby's encoder ended more than 2.5 segment durations plus 1 s before the writer's, nobody knows that the writer's has ended too. A writer that is lost during a broadcast looks the same, and must not end it.
+The origins would have to store the writer's pending end, which was not tried.
+
+**Tests.** `TestStandbyThatReplacesTheWriterPublishesTheirCommonEnd`, `TestStandbyWithoutBacklogClaimsTheEndOfALostWriter`, and the expected failure `TestStandbyWhoseEncoderEndedFirstClaimsTheEndOfALostWriter`, in `internal/publisher/sequencer`;
+`TestStandbyLearnsWhetherTheStreamIsOpenAndItsWriterLost` in `internal/origin`.

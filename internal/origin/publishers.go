@@ -119,6 +119,18 @@ func (t publisherTable) listOtherEncoderStreams(publisher string) (names []strin
 	return slices.Compact(names)
 }
 
+// listOpenStreams returns protocol.ReportResponse.OpenStreams for publisher. epochs is the result of
+// replica.Replica.ListOpenStreams. The caller has called removeExpired.
+func (t publisherTable) listOpenStreams(publisher string, epochs map[string]segment.Epoch) map[string]bool {
+	streams := map[string]bool{}
+	for name, epoch := range epochs {
+		if writerID := epoch.GetPublisherID(); writerID != (segment.Epoch{Publisher: publisher}).GetPublisherID() {
+			_, streams[name] = t.reports[writerID]
+		}
+	}
+	return streams
+}
+
 // updateSources adds reported to sources. A new source replaces those that have stopped.
 func updateSources(sources []*knownSource, reported knownSource) []*knownSource {
 	index := findSource(sources, reported.publisherID)

@@ -293,6 +293,7 @@ func (o *Origin) serveReport(w http.ResponseWriter, r *http.Request) {
 	o.clocks.addSample(report.Publisher, report.SentAt, time.Now())
 	response := protocol.ReportResponse{Reservations: o.replica.ListReservations(), OtherEncoderStreams: o.publishers.listOtherEncoderStreams(report.Publisher)}
 	response.RedundantSources = o.publishers.listRedundantSources(report.Publisher)
+	response.OpenStreams = o.publishers.listOpenStreams(report.Publisher, o.replica.ListOpenStreams())
 	o.replica.ObservePublisher(report.Publisher, report.Encoders, report.StreamsLackingParts, time.Now())
 	o.mu.Unlock()
 	writeJSON(w, response)

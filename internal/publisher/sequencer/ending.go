@@ -13,6 +13,7 @@ import (
 // An end belongs to one broadcast, and the stream's records are the authority on it:
 //
 //   - An encoder's end is published by the publisher that wrote last or has replaced it since, once no other encoder supplies the stream.
+//   - A standby whose encoder ended with the writer's media keeps that end while the stream is open, and replaces a writer that is lost.
 //   - An end stays due until an origin holds it in every rendition, or another publisher has continued the stream.
 //   - An operator's end discards the media of the runs that started before it, on every publisher, and only while it is
 //     the stream's newest record. An encoder's end discards nothing.
@@ -37,6 +38,9 @@ type ending struct {
 	// wasRunEnded is the restored Snapshot.IsEndedByOperator, until the stream continues.
 	wasRunEnded bool
 	origins     writer.OriginState
+	// observedMSNs is origins.NewestMSNs at the last Tick, and advancedAt the time of the Tick at which it last changed.
+	observedMSNs map[string]uint64
+	advancedAt   time.Time
 }
 
 // broadcastEnd describes the end records that follow a stream's last media.
@@ -129,10 +133,26 @@ func (s *Sequencer) settleEnd(now time.Time) {
 			return !isListed || heldMSN >= endMSN
 		})
 	}
+	if !maps.Equal(s.observedMSNs, s.origins.NewestMSNs) {
+		s.observedMSNs, s.advancedAt = s.origins.NewestMSNs, now
+	}
 	isPublished := s.IsEndPublished(now) && !s.hasQueuedMedia()
-	if s.isGracePeriodOver(now) && (isPublished || s.hasOtherWriter() && !s.IsSupplied(now)) {
+	if s.isGracePeriodOver(now) && (isPublished || s.hasOtherWriter() && !s.IsSupplied(now) && !s.sharesEndWithWriter()) {
 		s.encoderEndedAt = time.Time{}
 	}
+}
+
+// sharesEndWithWriter reports whether another publisher has left the stream open, and has delivered nothing since this one's encoder ended.
+func (s *Sequencer) sharesEndWithWriter() bool {
+	return s.origins.IsOpen && s.isWithinEncoderEnd(s.advancedAt)
+}
+
+// inheritsEnd reports whether sharesEndWithWriter is true of a publisher that is lost.
+func (s *Sequencer) inheritsEnd() bool { return s.origins.IsWriterLost && s.sharesEndWithWriter() }
+
+// isWithinEncoderEnd reports whether a writer that stopped at stoppedAt did so together with this publisher's encoder, or earlier.
+func (s *Sequencer) isWithinEncoderEnd(stoppedAt time.Time) bool {
+	return stoppedAt.Sub(s.encoderEndedAt) < time.Duration(maxTakeoverIntervals*float64(s.getSegmentInterval()))+maxClockError
 }
 
 // hasOtherWriter reports whether another publisher has written since this one's last grant.
@@ -153,7 +173,7 @@ func (s *Sequencer) isEndRequested(now time.Time) bool {
 }
 
 func (s *Sequencer) isEncoderEndDue(now time.Time) bool {
-	return s.isGracePeriodOver(now) && !s.hasOtherWriter() && !s.origins.HasOtherEncoder && !s.hasWaitingInput(now)
+	return s.isGracePeriodOver(now) && (!s.hasOtherWriter() || s.inheritsEnd()) && !s.origins.HasOtherEncoder && !s.hasWaitingInput(now)
 }
 
 func (s *Sequencer) isEndDue(now time.Time) bool {
@@ -189,8 +209,10 @@ func (s *Sequencer) sealEndIfDue(now time.Time) {
 // precedesEncoderEnd reports whether the other publisher that wrote newest stopped together with this one's encoder, or earlier.
 func (s *Sequencer) precedesEncoderEnd(newest *segment.Record) bool {
 	_, isClockKnown := s.grant.ClockOffsets[newest.Epoch.Publisher]
-	lead := s.grant.ConvertTime(newest.Epoch, newest.IngestedAt).Sub(s.encoderEndedAt)
-	return isClockKnown && lead < time.Duration(maxTakeoverIntervals*float64(s.getSegmentInterval()))+maxClockError
+	if !isClockKnown { // The origins forget the clock of a lost publisher after a minute.
+		return s.inheritsEnd()
+	}
+	return s.isWithinEncoderEnd(s.grant.ConvertTime(newest.Epoch, newest.IngestedAt))
 }
 
 // startEnd makes an end record due in every open track.

@@ -32,12 +32,56 @@ func TestStandbyThatReplacesTheWriterPublishesTheirCommonEnd(t *testing.T) {
 }
 
 func TestStandbyWithoutBacklogClaimsTheEndOfALostWriter(t *testing.T) {
+	// Each time is in seconds after the end of the standby's encoder. The grace period is 60 s, and 0 means never.
+	for name, test := range map[string]struct {
+		lastDelivery, lostAt, endedAt, expectedEndAt int
+		expectsPendingEnd                            bool
+	}{
+		"the writer is lost in the grace period":   {lastDelivery: 1, lostAt: 10, expectedEndAt: 60},
+		"the writer's loss is detected after it":   {lastDelivery: 1, lostAt: 64, expectedEndAt: 64},
+		"the writer ends the stream, and exits":    {lastDelivery: 1, endedAt: 62, lostAt: 70},
+		"the writer continues, and is lost":        {lastDelivery: 20, lostAt: 30},
+		"the writer restarts, and delays the end":  {lastDelivery: 1, expectsPendingEnd: true},
+		"the origins do not report an open stream": {lastDelivery: 1, endedAt: 1, lostAt: 10},
+	} {
+		f := newFixture(t)
+		f.offerTakeover(0)
+		f.EndGracePeriod = time.Minute
+		f.SetEncoderEnded(true, f.now)
+		actualEndAt := 0
+		for second := 1; second <= 120 && actualEndAt == 0; second++ {
+			f.now = f.now.Add(time.Second)
+			isOpen := test.endedAt == 0 || second < test.endedAt
+			f.ObserveOrigins(writer.OriginState{
+				NewestEpoch: f.offer.Heads["a"].Epoch, NewestMSNs: map[string]uint64{"a": uint64(min(second, test.lastDelivery))},
+				IsOpen: isOpen, IsWriterLost: isOpen && test.lostAt > 0 && second >= test.lostAt,
+			})
+			if f.Tick(f.now); !f.NeedsEpoch(f.now) {
+				continue
+			}
+			actualEndAt, f.offer.ClockOffsets = second, nil
+			if drafts := f.Seal(f.offer, f.now); len(drafts) != 1 || drafts[0].Record.Kind != segment.KindEnd {
+				t.Errorf("%s: expected one end record after the claim, got %+v", name, drafts)
+			}
+		}
+		if actualEndAt != test.expectedEndAt || actualEndAt == 0 && f.HasPendingEnd(f.now) != test.expectsPendingEnd {
+			t.Errorf("%s: expected %+v, got a claim at %d s and HasPendingEnd %t", name, test, actualEndAt, f.HasPendingEnd(f.now))
+		}
+	}
+}
+
+func TestStandbyWhoseEncoderEndedFirstClaimsTheEndOfALostWriter(t *testing.T) {
+	// The writer's encoder ends 20 s after the standby's, and the writer is lost 10 s later.
 	f := newFixture(t)
-	f.endAsStandby(0)
-	f.ObserveOrigins(writer.OriginState{NewestEpoch: f.offer.Heads["a"].Epoch})
-	violation := errors.New("the standby did not ask for the epoch within a minute after the grace period")
-	for range 60 {
+	f.offerTakeover(0)
+	f.EndGracePeriod = time.Minute
+	f.SetEncoderEnded(true, f.now)
+	violation := errors.New("the standby did not ask for the epoch within 40 s after the writer's grace period")
+	for second := 1; second <= 120; second++ {
 		f.now = f.now.Add(time.Second)
+		f.ObserveOrigins(writer.OriginState{
+			NewestEpoch: f.offer.Heads["a"].Epoch, NewestMSNs: map[string]uint64{"a": uint64(min(second, 20))}, IsOpen: true, IsWriterLost: second >= 30,
+		})
 		if f.Tick(f.now); f.NeedsEpoch(f.now) {
 			violation = nil
 		}

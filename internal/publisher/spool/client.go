@@ -110,7 +110,7 @@ type Client struct {
 	reservedAt map[[2]string]time.Time
 }
 
-// originLink is the connection to one origin. Client.mu guards status, reservations and otherEncoderStreams.
+// originLink is the connection to one origin. Client.mu guards status, reservations, otherEncoderStreams and openStreams.
 type originLink struct {
 	*protocol.Connection
 	Origin
@@ -118,6 +118,8 @@ type originLink struct {
 	reservations map[string]int64
 	// otherEncoderStreams is from the answer to the last report, and empty if that failed.
 	otherEncoderStreams []string
+	// openStreams is the protocol.ReportResponse.OpenStreams of the last answer.
+	openStreams map[string]bool
 	// redundantSources is from the last answer to a report. Client.mu guards it.
 	redundantSources []protocol.RedundantSource
 	// reportConnection is separate, because a report would wait behind the uploads on a slow link.

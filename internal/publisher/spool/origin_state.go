@@ -18,5 +18,15 @@ func (c *Client) WatchOrigins(streamName string) OriginState {
 	state.HasOtherEncoder = slices.ContainsFunc(c.origins, func(origin *originLink) bool {
 		return slices.Contains(origin.otherEncoderStreams, streamName)
 	})
+	answerCount, lostCount := 0, 0
+	for _, origin := range c.origins {
+		isWriterReporting, isOpen := origin.openStreams[streamName]
+		if state.IsOpen = state.IsOpen || isOpen; origin.status.Reachable {
+			if answerCount++; isOpen && !isWriterReporting {
+				lostCount++
+			}
+		}
+	}
+	state.IsWriterLost = answerCount > 0 && lostCount == answerCount
 	return state
 }

@@ -201,9 +201,9 @@ func (c *Client) sendReports(origin *originLink) {
 		c.mu.Lock()
 		// The last figures stay while no origin answers. Every publisher would otherwise take the whole budget for free.
 		if err == nil {
-			origin.reservations, origin.redundantSources = response.Reservations, response.RedundantSources
+			origin.reservations, origin.redundantSources, origin.openStreams = response.Reservations, response.RedundantSources, response.OpenStreams
 		} else if slices.ContainsFunc(c.origins, func(other *originLink) bool { return other != origin && other.status.Reachable }) {
-			origin.reservations, origin.redundantSources = nil, nil
+			origin.reservations, origin.redundantSources, origin.openStreams = nil, nil, nil
 		}
 		c.refreshLedger()
 		origin.otherEncoderStreams = response.OtherEncoderStreams

@@ -74,6 +74,8 @@ type ReportResponse struct {
 	Reservations map[string]int64 `json:"reservations,omitempty"`
 	// OtherEncoderStreams names the streams that the encoders of other publishers supply.
 	OtherEncoderStreams []string `json:"other_encoder_streams,omitempty"`
+	// OpenStreams holds each stream that another publisher wrote last and has not ended. The value is true while that publisher reports.
+	OpenStreams map[string]bool `json:"open_streams,omitempty"`
 	// RedundantSources holds the other sources of the publisher's streams. The publisher returns them in its reports.
 	RedundantSources []RedundantSource `json:"redundant_sources,omitempty"`
 }

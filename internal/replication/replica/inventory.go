@@ -108,3 +108,16 @@ func (r *Replica) buildEntry(record *segment.Segment) replication.Entry {
 	entry.IsDurable = r.options.Disk.IsDurable(record)
 	return entry
 }
+
+// ListOpenStreams returns each stream in which the newest record of some rendition is media, with the highest epoch of those records.
+func (r *Replica) ListOpenStreams() map[string]segment.Epoch {
+	epochs := map[string]segment.Epoch{}
+	for name, stream := range r.streams {
+		for _, rendition := range stream.renditions {
+			if newest := rendition.segments.GetNewest(); newest != nil && newest.Kind == segment.KindMedia && newest.Epoch.Compare(epochs[name]) > 0 {
+				epochs[name] = newest.Epoch
+			}
+		}
+	}
+	return epochs
+}

@@ -18,6 +18,9 @@ type OriginState struct {
 	IsOwnEpoch  bool
 	// HasOtherEncoder is true while another publisher's encoder supplies the stream. The Writer's owner sets it.
 	HasOtherEncoder bool
+	// IsOpen is true if another publisher wrote last and has not ended the stream. IsWriterLost is true if every origin
+	// that answers also lacks that publisher's reports. The Writer's owner sets both.
+	IsOpen, IsWriterLost bool
 }
 
 // WatchOrigins returns the state of the origins, and postpones the time at which ExpireSpool finds the stream idle.

@@ -13,12 +13,15 @@ At first that applied to RTMP, SRT and fMP4 too. A muxer's usual batches then lo
 
 **Cost.** The two kinds of lateness can no longer cancel each other by chance. Three of those takeovers omitted 0.12, 0.39 and 0.48 s. The first is within the tolerance for jitter, and the others were not traced.
 
+**A paused standby.** A standby that resumed from a pause of under 2.5 s took over before it had read the uploads in its sockets. After a pause of over 0.5 s, the standby of an HLS encoder now reads them for 200 ms first.
+With real processes, a pause of 2.3 s repeated two segments in 6 of 6 streams before, and one in 12 of 12 with the fix. It delays such a takeover by 200 ms.
+
 **Still open.**
 
 | Case | Why |
 |---|---|
-| The standby has not yet read uploads that the writer has published. It repeated 1.9 s | Their durations are unknown at the grant. Dropping them by an extrapolated time was not tried, for lack of time |
+| The standby gets uploads that the writer has published only after its grant, because its encoder is late or it is starved without a pause | Late media and a hole in the standby's input look the same. Dropping by an extrapolated time would turn that hole into an omission, so it was not tried |
 | The writer was late throughout the standby's backlog, which was at most 4 s long in the traced omissions. Those were up to 1.8 s, on saturated cores and with the fix | Earlier arrivals of the writer do not tell its own lateness from a pause of the common source. Assuming lateness would repeat every such pause. That was not tried |
 
 **Tests.** `TestTakeoverContinuesAfterTheLastMediaOfALateEncoder`, and the expected failures `TestTakeoverRepeatsNoUploadThatTheStandbyHadYetToRead` and `TestTakeoverOmitsNothingOfAWriterThatWasLateThroughoutTheBacklog`,
-in `internal/publisher/sequencer`; `TestGrantHasTheArrivalsOfTheOriginWithTheNewestHead` in `internal/replication/writer`.
+in `internal/publisher/sequencer`; `TestStandbyReadsItsUploadsAfterAShortPause` in `internal/publisher`; `TestGrantHasTheArrivalsOfTheOriginWithTheNewestHead` in `internal/replication/writer`.

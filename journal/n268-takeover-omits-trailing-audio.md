@@ -12,4 +12,7 @@
 
 **Open.** A variant that trails keeps its gap, and audio in parts can lack one part. Starting earlier would not remove that gap, since the MSN is taken, and would repeat the segment in every other variant. Such a rule was [tried and removed](starved-writer.md#the-replay).
 
+A second attempt extended the audio's rule to variants. In a unit test, the trailing variant then had its gap and the missing segment after it, and the other variant repeated that segment. It was reverted.
+Only the standby's segment under the gap's MSN would remove the gap. That needs a discontinuity one MSN earlier than in the other variants, which breaks P3's alignment of variants.
+
 **Tests.** `TestTakeoverPublishesTheAudioThatTheWriterLacked`, and the expected failure `TestTakeoverPublishesTheSegmentThatOneVariantLacked`, in `internal/publisher/sequencer`.

@@ -31,6 +31,8 @@ const (
 	// connections are read for backlogReadDelay.
 	minPauseDuration = 2500 * time.Millisecond
 	backlogReadDelay = 200 * time.Millisecond
+	// minStandbyPauseDuration replaces minPauseDuration on the standby of an HLS encoder. Its backlog keeps it at tickInterval.
+	minStandbyPauseDuration = 500 * time.Millisecond
 	// snapshotRetryInterval is the delay after a failed write of the snapshot.
 	snapshotRetryInterval = time.Second
 )
@@ -84,6 +86,8 @@ type stream struct {
 	hasPendingEnd   bool
 	// advancedAt is the time of the last advanceTimeline, and resumedAt that of the first after a pause.
 	advancedAt, resumedAt time.Time
+	// wasReadingBacklog is the last result of awaitsBacklog.
+	wasReadingBacklog bool
 	// savedRevision and savedTimeline describe the last snapshot that was requested.
 	savedRevision uint64
 	savedTimeline sequencer.Snapshot
@@ -291,12 +295,18 @@ func (s *stream) advanceTimeline() (drafts []sequencer.Draft, problems []string)
 // awaitsBacklog reports whether the process has just resumed from a pause, and may not have read all that its encoder sent
 // meanwhile. A takeover must see all of it to find where to continue. The caller holds s.mu.
 func (s *stream) awaitsBacklog(now time.Time) bool {
-	if !s.advancedAt.IsZero() && now.Sub(s.advancedAt) > minPauseDuration {
+	pauseThreshold := minPauseDuration
+	// A short pause does not extend the wait, or a starved standby would never take over.
+	if s.endUploadPresence != nil && !s.timeline.IsWriter() && s.hasPendingMedia && !s.wasReadingBacklog {
+		pauseThreshold = minStandbyPauseDuration
+	}
+	if !s.advancedAt.IsZero() && now.Sub(s.advancedAt) > pauseThreshold {
 		s.resumedAt = now
 	}
 	s.advancedAt = now
 	isReading := now.Sub(s.resumedAt) < backlogReadDelay || now.Sub(s.resumedAt) < minPauseDuration && s.uploads.IsReadingBacklog(now)
-	return isReading && !wakeup.IsClosed(s.publisher.closing)
+	s.wasReadingBacklog = isReading && !wakeup.IsClosed(s.publisher.closing)
+	return s.wasReadingBacklog
 }
 
 // groupBySegment groups the parts of each segment, and keeps the order within a rendition. A segment that is complete at

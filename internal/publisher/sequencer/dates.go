@@ -50,6 +50,8 @@ func (s *Sequencer) chooseDateOrigin(first *Media) {
 			for _, missedDuration := range present.PrecedingDurations[:min(missedCount, int64(len(present.PrecedingDurations)))] {
 				start -= missedDuration // A late sibling may still supply that segment, or have a gap for it.
 			}
+		} else if current.resumesAfter(first) {
+			start = current.suppliedEnd
 		} else if first.IsFromPreviousEncoder && s.isOwnRecord(current.head) {
 			continue // The track resumes after its head, however far first trails it.
 		}

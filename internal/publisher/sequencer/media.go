@@ -48,6 +48,8 @@ type Run struct {
 	inheritedUntil *time.Duration
 	// publishedSubtitleEnd is the media time at which that publisher's subtitles end, or nil unless they were ahead of its video.
 	publishedSubtitleEnd *time.Duration
+	// publishedAudioEnd is the same for separate audio of HLS.
+	publishedAudioEnd *time.Duration
 	// dateOrigin is the program date-time of media time 0. It follows the encoder's dates if hasEncoderDates.
 	dateOrigin      time.Time
 	hasEncoderDates bool

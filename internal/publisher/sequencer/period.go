@@ -78,6 +78,7 @@ func (s *Sequencer) startPeriodIfDue(now time.Time) bool {
 			awaited = append(awaited, current)
 		}
 	}
+	awaited = slices.DeleteFunc(awaited, func(current *track) bool { return first != nil && current.resumesAfter(&first.Media) })
 	timeout := min(s.getSegmentInterval()*3/2, maxPeriodTimeout)
 	if first == nil || len(awaited) > 0 && now.Sub(first.appendedAt) < timeout && !s.isDraining {
 		return false

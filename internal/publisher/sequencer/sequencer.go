@@ -139,6 +139,9 @@ func (s *Sequencer) Seal(grant Grant, now time.Time) []Draft {
 // Drain makes Seal stop waiting for other renditions, because the publisher is about to exit.
 func (s *Sequencer) Drain() { s.isDraining = true }
 
+// IsWriter reports whether Seal has been called since the last Suspend.
+func (s *Sequencer) IsWriter() bool { return s.isWriter }
+
 // IsSupplied reports whether media arrived within three segment durations.
 func (s *Sequencer) IsSupplied(now time.Time) bool {
 	return !s.suppliedAt.IsZero() && now.Sub(s.suppliedAt) < 3*s.getSegmentInterval()
@@ -202,7 +205,7 @@ func (s *Sequencer) findRejectionReason(owner *track, media *Media, target *peri
 	switch {
 	case media.Part > 0 && (target == nil || target != owner.period || media.Part != owner.next.Part):
 		return reasonMissingPart
-	case media.Part == 0 && media.precedesTakeoverTime(), owner.repeatsSubtitles(media):
+	case media.Part == 0 && media.precedesTakeoverTime(), owner.repeatsSubtitles(media), owner.repeatsAudio():
 		return "it precedes the takeover by this publisher"
 	case target != owner.period && s.precedesHealing(owner, media):
 		return "the other side of a split network had used its number"

@@ -34,7 +34,7 @@ type JoinedPart struct {
 }
 
 // prepareTakeover drops the media that the previous writer has already shown, at one media time in all tracks except
-// subtitles that were ahead. previous is that writer's last record.
+// subtitles and audio that were ahead. previous is that writer's last record.
 func (s *Sequencer) prepareTakeover(previous *segment.Record, grant Grant, now time.Time) {
 	interval := s.getSegmentInterval()
 	s.expiredCount = 0
@@ -62,7 +62,10 @@ func (s *Sequencer) prepareTakeover(previous *segment.Record, grant Grant, now t
 		lateness := s.measureWriterLateness(head, grant, leading, run, start)
 		start, lastVideoAt, shownUntil = start-lateness, lastVideoAt.Add(-lateness), shownUntil.Add(-lateness)
 	}
-	run.publishedSubtitleEnd = s.locateSubtitleEnd(previous.Epoch, leading, run, start, shownUntil.Sub(lastVideoAt))
+	run.publishedSubtitleEnd = s.locatePublishedEnd(typeSubtitles, previous.Epoch, leading, run, start, shownUntil.Sub(lastVideoAt))
+	if run.publishedAudioEnd = nil; leadingType == typeVideo && run.JoinParts == nil {
+		run.publishedAudioEnd = s.locatePublishedEnd(typeAudio, previous.Epoch, leading, run, start, shownUntil.Sub(lastVideoAt))
+	}
 	// An encoder that stopped well before the writer has nothing but old media to join.
 	last := leading[len(leading)-1]
 	age := shownUntil.Sub(last.IngestedAt)
@@ -77,7 +80,7 @@ func (s *Sequencer) prepareTakeover(previous *segment.Record, grant Grant, now t
 		if !hasStopped {
 			s.joinLeadingParts(current, run)
 		}
-		for len(current.queue) > 0 && (current.queue[0].precedesTakeover(run) || current.repeatsSubtitles(&current.queue[0].Media)) {
+		for len(current.queue) > 0 && (current.queue[0].precedesTakeover(run) || current.repeatsSubtitles(&current.queue[0].Media) || current.repeatsAudio()) {
 			s.reportDemotion(current.queue[0])
 			current.dequeue()
 		}

@@ -11,9 +11,9 @@ import (
 	"github.com/segrelay/segrelay/internal/testutil"
 )
 
-// takeOverWithTrailingRendition returns the bodies that a standby publishes after a writer whose rendition a ends with a4,
+// prepareTrailingRendition returns a standby that is offered the stream of a writer whose rendition a ends with a4,
 // and whose rendition b, declared as entry, ends lagCount segments earlier.
-func takeOverWithTrailingRendition(t *testing.T, entry segment.MultivariantEntry, lagCount int) (bodies []string) {
+func prepareTrailingRendition(t *testing.T, entry segment.MultivariantEntry, lagCount int) *fixture {
 	f := newFixture(t)
 	entry.Rendition = "b"
 	f.Describe(&segment.Multivariant{Entries: append(f.multivariant.Entries, entry)})
@@ -25,6 +25,12 @@ func takeOverWithTrailingRendition(t *testing.T, entry segment.MultivariantEntry
 	lag := time.Duration(lagCount) * head.Duration
 	head.MSN, head.ProgramDateTime, head.IngestedAt = head.MSN-uint64(lagCount), head.ProgramDateTime.Add(-lag), head.IngestedAt.Add(-lag)
 	f.offer.Heads["b"] = head
+	return f
+}
+
+// takeOverWithTrailingRendition returns the bodies that the standby of prepareTrailingRendition publishes.
+func takeOverWithTrailingRendition(t *testing.T, entry segment.MultivariantEntry, lagCount int) (bodies []string) {
+	f := prepareTrailingRendition(t, entry, lagCount)
 	for _, draft := range f.Seal(f.offer, f.now) {
 		if len(draft.Body) > 0 {
 			bodies = append(bodies, string(draft.Body))
@@ -56,14 +62,26 @@ func TestTakeoverPublishesTheSegmentThatOneVariantLacked(t *testing.T) {
 }
 
 func TestTakeoverRepeatsAtMostOneSegmentOfAudioThatWasAhead(t *testing.T) {
-	// The writer has published a4 and b6.
-	bodies := takeOverWithTrailingRendition(t, segment.MultivariantEntry{Tag: playlist.TagMedia, Attributes: "TYPE=AUDIO"}, -2)
-	if !slices.Contains(bodies, "a5") {
-		t.Fatalf("expected a5, got %q", bodies)
+	// The writer has published a4, and b4 plus the lead. The video does not wait for b7.
+	for leadCount, expected := range []string{"[a5 a6 b5 b6]", "[a5 a6 b6]", "[a5 a6]"} {
+		entry := segment.MultivariantEntry{Tag: playlist.TagMedia, Attributes: "TYPE=AUDIO"}
+		if actual := fmt.Sprint(takeOverWithTrailingRendition(t, entry, -leadCount)); actual != expected {
+			t.Errorf("audio %d segments ahead: expected %s, got %s", leadCount, expected, actual)
+		}
 	}
-	var violation error
-	if slices.Contains(bodies, "b5") {
-		violation = fmt.Errorf("expected no audio before b6, got %q", bodies)
+}
+
+func TestAudioThatWasAheadResumesWithTheSequenceAndDatesOfTheVideo(t *testing.T) {
+	f := prepareTrailingRendition(t, segment.MultivariantEntry{Tag: playlist.TagMedia, Attributes: "TYPE=AUDIO"}, -2)
+	drafts := f.Seal(f.offer, f.now)
+	f.supplyInRealTime(7, 7, time.Second, "a", "b")
+	drafts = append(drafts, f.Seal(f.offer, f.now)...)
+	for name, expectedBody := range map[string]string{"a": "a5", "b": "b7"} {
+		head := f.offer.Heads[name]
+		first := drafts[slices.IndexFunc(drafts, func(draft Draft) bool { return draft.Record.Rendition == name })]
+		if record := first.Record; string(first.Body) != expectedBody || record.MSN != max(head.MSN+1, f.offer.MinimumMSN) ||
+			record.DiscontinuitySequence != 1 || !record.ProgramDateTime.Equal(getEndDate(&head)) {
+			t.Errorf("expected %s with the sequence 1 directly after %+v, got %s as %+v", expectedBody, head, first.Body, record)
+		}
 	}
-	testutil.ExpectFailure(t, "N281", violation)
 }

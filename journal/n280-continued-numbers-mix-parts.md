@@ -8,6 +8,6 @@
 
 **Fix.** If a listing has the open segment's number first, or after a new discontinuity, and the first part has other bytes than the appended one, it is from a new process. The open segment gets no further part, and a new history starts when that process lists the complete segment.
 
-**Cost.** The new process's first segment is published when it is complete, as after any restart. The rule does not cover a process that keeps the playlist and lists no discontinuity, which violates HLS.
+**Cost.** The new process's first segment is published when it is complete, as after any restart. N293 extended the rule to a process that keeps the playlist and lists no discontinuity, which violates HLS. For byte ranges, that case is N297.
 
 **Test.** `TestRestartAtTheOpenSegmentsNumberMixesNoParts` in `internal/ingest/hlspush`.

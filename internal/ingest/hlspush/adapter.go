@@ -79,6 +79,8 @@ type Upload struct {
 	startedAt time.Time
 	// queueDelay is how long it waited in the listen backlog before startedAt.
 	queueDelay time.Duration
+	// followsFailure is true if the previous upload of path failed.
+	followsFailure bool
 }
 
 func (u Upload) getArrivalTime() time.Time { return u.startedAt.Add(-u.queueDelay) }
@@ -87,7 +89,7 @@ func (u Upload) getArrivalTime() time.Time { return u.startedAt.Add(-u.queueDela
 // The caller then calls exactly one of CompleteFile, CompletePlaylist and FailUpload.
 func (a *Adapter) BeginUpload(path string, now time.Time) Upload {
 	a.uploadCount++
-	upload := Upload{path: path, order: a.uploadCount, startedAt: now}
+	upload := Upload{path: path, order: a.uploadCount, startedAt: now, followsFailure: !a.files.failedAt[path].IsZero()}
 	a.files.begin(upload)
 	return upload
 }

@@ -16,6 +16,8 @@ const (
 	// maxResourceSize bounds an initialization section or key, which every record embeds.
 	maxResourceSize = 256 << 10
 	keySize         = 16
+	// maxEarlierKeyCount bounds file.earlierKeys.
+	maxEarlierKeyCount = 16
 	// maxFileCount bounds the stored files of a stream, and maxResourceCount the resources among them.
 	maxFileCount     = 2048
 	maxResourceCount = 256
@@ -63,6 +65,24 @@ type file struct {
 	isSaved bool
 	// isFromCurrentProcess is true if the end of a tie has shown that no rejected process sent it.
 	isFromCurrentProcess bool
+	// earlierKeys holds the other keys that were uploaded under its path, newest first.
+	earlierKeys []*file
+	// failedReplacement is the newest upload of its path that began after this one and failed, or zero.
+	failedReplacement Upload
+}
+
+// isSuperseded reports whether the encoder may have tried to reuse the path of f for other bytes.
+func (f *file) isSuperseded() bool {
+	return f.failedReplacement.startedAt.Sub(f.completedAt) > settleDelay
+}
+
+// inheritKeys gives f the keys that previous, the other file of its path, was or has replaced.
+func (f *file) inheritKeys(previous *file) {
+	if len(f.data) != keySize || len(previous.data) != keySize {
+		return
+	}
+	keys := slices.DeleteFunc(slices.Concat([]*file{previous}, f.earlierKeys, previous.earlierKeys), func(key *file) bool { return key.checksum == f.checksum })
+	f.earlierKeys, previous.earlierKeys = keys[:min(len(keys), maxEarlierKeyCount)], nil
 }
 
 // measureReplacementInterval returns the time from replacedAt to completedAt, without the waits in the listen backlog.
@@ -141,6 +161,9 @@ func (s *fileStore) finish(upload Upload) {
 
 func (s *fileStore) fail(upload Upload, now time.Time) {
 	s.finish(upload)
+	if stored := s.files[upload.path]; stored != nil && upload.order > max(stored.order, stored.failedReplacement.order) {
+		stored.failedReplacement = upload
+	}
 	if len(s.failedAt) < maxFileCount {
 		s.failedAt[upload.path] = now
 	}
@@ -171,8 +194,10 @@ func (s *fileStore) complete(upload Upload, data []byte, now time.Time) {
 			stored.changedAt = previous.changedAt
 		}
 		if replaced == stored {
+			previous.inheritKeys(stored)
 			return
 		}
+		stored.inheritKeys(previous)
 	}
 	wasResource := previous != nil && previous.isResource
 	stored.isResource = wasResource && len(data) <= maxResourceSize || len(data) == keySize && !hasMediaExtension(upload.path)

@@ -109,6 +109,8 @@ type history struct {
 	isClosed     bool // a later history exists
 	// reusesNames is true once two entries had different bodies under one path.
 	reusesNames bool
+	// continuedAt is when the newest listing arrived that reached the last number.
+	continuedAt time.Time
 	// reorderedAt is when an entry last became ready after a later one.
 	reorderedAt time.Time
 
@@ -215,6 +217,7 @@ func (h *history) merge(received *listing) {
 	}
 	if len(h.entries) == 0 || received.getLastNumber() >= h.getLastNumber() {
 		h.isEnded, h.trailingDateRanges = h.isEnded || received.isEnded, received.trailingDateRanges
+		h.continuedAt = getLaterTime(h.continuedAt, received.receivedAt)
 	}
 	h.mergeOpenEntry(received)
 	var followingDuration time.Duration

@@ -46,6 +46,8 @@ type process struct {
 	fragmentOffset fragmentOffset
 	// hasAmbiguousFiles is true if another process may have sent its resources.
 	hasAmbiguousFiles bool
+	// decryptedCount counts the consecutive segments that their AES-128 keys decrypted, and stays at minDecryptedCount.
+	decryptedCount int
 }
 
 // dateRun gives started the age of p, so that an operator's end applies to p however often it returns.

@@ -155,6 +155,9 @@ func (a *Adapter) computePairingDelay(current *history, pending *entry, body *fi
 	if current.restart == nil && pending.listedOrder != current.firstOrder && current.firstBodyAt.Sub(body.completedAt) > pending.duration*3/4 {
 		return 0, false // An encoder process of which this publisher saw no listing sent it.
 	}
+	if body.isSuperseded() && isEarlyBody(pending, body) || current.isBodyOfLaterEntry(pending, body) || current.isBodyOfEarlierEntry(pending, body) {
+		return 0, false
+	}
 	if isFromEarlierRun(a.newestRun, pending, body) || isFromLaterRun(current, pending, body) {
 		return 0, false
 	}
@@ -163,6 +166,9 @@ func (a *Adapter) computePairingDelay(current *history, pending *entry, body *fi
 	}
 	followsRunStart := current.hasJoinedLate() && body.startedAt.After(current.run.startedAt)
 	if current.restart == nil || body.order > current.firstOrder || followsRunStart {
+		if !body.replacedAt.IsZero() && body.order > current.lastOrder && pending.number < current.getLastNumber() {
+			return settleDelay, true // The names may have wrapped, which the next listing would show.
+		}
 		if (isEarlyBody(pending, body) || isLateBody(pending, body)) && current.irregularCount < maxIrregularCount {
 			return settleDelay, true
 		}
@@ -186,6 +192,24 @@ func (a *Adapter) computePairingDelay(current *history, pending *entry, body *fi
 		return a.getReorderTimeout(), true
 	}
 	return settleDelay, true
+}
+
+// isBodyOfLaterEntry reports whether the encoder's names have wrapped, and body began when a later entry with the path of pending was due.
+func (h *history) isBodyOfLaterEntry(pending *entry, body *file) bool {
+	index, _ := h.search(pending.number)
+	for later := index + 2; later < len(h.entries); later++ {
+		if h.entries[later].getPath() == pending.getPath() {
+			return body.order > h.entries[later-1].listedOrder
+		}
+	}
+	return false
+}
+
+// isBodyOfEarlierEntry reports whether the encoder's names have wrapped, and an earlier entry with the path of pending waits for body.
+func (h *history) isBodyOfEarlierEntry(pending *entry, body *file) bool {
+	return slices.ContainsFunc(h.listEntriesBefore(pending.number), func(earlier *entry) bool {
+		return earlier.state == statePending && earlier.isSettling && earlier.getPath() == pending.getPath() && !h.isBodyOfLaterEntry(earlier, body)
+	})
 }
 
 // hasNewSection reports whether another process has used or sent other bytes for the initialization section of pending,

@@ -1,6 +1,7 @@
 package hlspush
 
 import (
+	"bytes"
 	"hash/crc32"
 	"math"
 	"slices"
@@ -50,6 +51,40 @@ func (s *fileStore) hasUpload(paths []string) bool {
 	return s.files[path] != nil || s.isUploading(path, 0, math.MaxUint64)
 }
 
+// hasIncompleteUpload reports whether the last upload of one of paths is in flight or has failed.
+func (s *fileStore) hasIncompleteUpload(paths []string) bool {
+	path := s.resolvePath(paths)
+	return !s.failedAt[path].IsZero() || s.isUploading(path, 0, math.MaxUint64)
+}
+
+// findOwnPart is findPart for a part of pending, an entry of current. It ignores the files of other encoder processes.
+func (a *Adapter) findOwnPart(current *history, pending *entry, part listedPart, now time.Time) *file {
+	found := a.files.findPart(part, now)
+	if found == nil || part.length > 0 {
+		return found
+	}
+	if restarted := current.findReplacedFirstPart(pending, &a.files); restarted != nil && found.order > restarted.order {
+		return nil
+	}
+	first := current.firstListing
+	precedesHistory := pending.number > first.getLastNumber() && found.order < current.firstOrder && first.getArrivalTime().Sub(found.completedAt) > first.entries[0].duration
+	if found.isSuperseded() || precedesHistory && (first.open == nil || pending.number > first.open.number) {
+		return nil
+	}
+	return found
+}
+
+// findReplacedFirstPart returns the upload that has other bytes than the appended first part of pending, or nil.
+func (h *history) findReplacedFirstPart(pending *entry, files *fileStore) *file {
+	if pending.number != h.floor || len(h.appended.bodies) == 0 {
+		return nil
+	}
+	if stored := files.files[h.appended.firstPath]; stored != nil && !bytes.Equal(stored.data, h.appended.bodies[0]) {
+		return stored
+	}
+	return nil
+}
+
 // joinParts returns the file that the parts of pending make up and their bodies, or nil. timeout is how long after
 // its listing pending waits for a missing part, before it takes the upload of the whole segment.
 func (a *Adapter) joinParts(current *history, pending *entry, now time.Time) (joined *file, bodies [][]byte, timeout time.Duration) {
@@ -64,7 +99,7 @@ func (a *Adapter) joinParts(current *history, pending *entry, now time.Time) (jo
 		if part.isUnlisted && part.duration <= maxFrameDuration && now.Sub(pending.listedAt) >= settleDelay && !a.files.hasUpload(pending.paths) {
 			break // Nothing contradicts an imprecise EXTINF.
 		}
-		if joined = a.files.findPart(part, now); joined == nil {
+		if joined = a.findOwnPart(current, pending, part, now); joined == nil {
 			if a.files.isUploading(a.files.resolvePath(part.paths), 0, math.MaxUint64) {
 				return nil, nil, a.getReorderTimeout()
 			}

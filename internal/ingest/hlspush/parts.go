@@ -30,6 +30,8 @@ type openSegment struct {
 	// first is the first part. end is the media time after the last one.
 	first sequencer.Media
 	end   time.Duration
+	// firstPath is the file of the first part. It is empty for a byte range.
+	firstPath string
 	// isClosed is true once closeAbandonedSegment has appended an empty last part.
 	isClosed bool
 }
@@ -84,29 +86,54 @@ func (h *history) mergeOpenEntry(received *listing) {
 	if h.partTarget = received.partTarget; received.open == nil {
 		return
 	}
-	if h.open == nil || received.open.number > h.open.number {
+	isRedeclared := h.open != nil && received.open.number == h.open.number && received.open.discontinuity && !h.open.discontinuity && len(h.appended.bodies) == 0
+	if h.open == nil || received.open.number > h.open.number || isRedeclared {
 		h.open = &entry{listedEntry: *received.open, listedAt: received.receivedAt, listedOrder: received.order}
 	} else if received.open.number == h.open.number && len(received.open.parts) > len(h.open.parts) {
 		h.open.parts = received.open.parts
 	}
 }
 
-// isOpenSegmentRestartedBy reports whether received is from a new process that has begun the partly appended segment of h again:
-// it lists that number first or after a new discontinuity, and the first part has other bytes. received has at least one entry.
-func (h *history) isOpenSegmentRestartedBy(received *listing, files *fileStore) bool {
+// findOpenEntry returns the entry of received for the partly appended segment of h, or nil if there is none with parts.
+func (h *history) findOpenEntry(received *listing) *listedEntry {
 	if h.open == nil || h.open.number != h.floor || h.floor <= h.getLastNumber() || len(h.appended.bodies) == 0 {
-		return false
+		return nil
 	}
 	listed := received.open
 	if index := slices.IndexFunc(received.entries, func(other listedEntry) bool { return other.number == h.floor }); index >= 0 {
 		listed = &received.entries[index]
 	}
 	if listed == nil || listed.number != h.floor || len(listed.parts) == 0 {
+		return nil
+	}
+	return listed
+}
+
+// isOpenSegmentRestartedBy reports whether received is from a new process that has begun the partly appended segment of h again:
+// it lists that number first, after a new discontinuity or with the same first file, and the first part has other bytes.
+// received has at least one entry.
+func (h *history) isOpenSegmentRestartedBy(received *listing, files *fileStore) bool {
+	listed := h.findOpenEntry(received)
+	if listed == nil {
 		return false
 	}
-	startsSequence := listed.number == received.getFirstNumber() || listed.discontinuity && !h.open.discontinuity
+	addsDiscontinuity, repeatsFile := listed.discontinuity && !h.open.discontinuity, slices.Contains(listed.parts[0].paths, h.appended.firstPath)
+	if addsDiscontinuity && repeatsFile && files.hasIncompleteUpload(listed.parts[0].paths) {
+		return true
+	}
 	firstPart := files.findPart(listed.parts[0], received.receivedAt)
-	return startsSequence && firstPart != nil && !bytes.Equal(firstPart.data, h.appended.bodies[0])
+	return (listed.number == received.getFirstNumber() || addsDiscontinuity || repeatsFile) && firstPart != nil && !bytes.Equal(firstPart.data, h.appended.bodies[0])
+}
+
+// isRestartDeclaredBy reports whether received restarts the partly appended segment of h after a new discontinuity.
+func (h *history) isRestartDeclaredBy(received *listing, files *fileStore) bool {
+	return h.isOpenSegmentRestartedBy(received, files) && h.findOpenEntry(received).discontinuity && !h.open.discontinuity
+}
+
+// isResumedWithParts reports whether received continues h after EXT-X-ENDLIST, with the first parts after a discontinuity.
+func (h *history) isResumedWithParts(received *listing) bool {
+	return h.isEnded && !received.isEnded && received.open != nil && received.open.discontinuity &&
+		received.getLastNumber() == h.getLastNumber() && (h.open == nil || h.open.number < received.open.number || !h.open.discontinuity)
 }
 
 // emitOpenParts appends the parts that have arrived of the entry at the floor of current, except a segment's last.
@@ -121,9 +148,13 @@ func (a *Adapter) emitOpenParts(owner *source, current *history, now time.Time) 
 		partCount = len(pending.parts)
 	}
 	for index := len(current.appended.bodies); index < partCount && !pending.hasEncryptedParts; index++ {
-		body := a.files.findPart(pending.parts[index], now)
+		body := a.findOwnPart(current, pending, pending.parts[index], now)
 		if body == nil || current.restart != nil && body.order < current.restart.lastOrder {
 			break
+		}
+		isLate := body.startedAt.Sub(current.continuedAt) > max(settleDelay, pending.parts[index].duration)
+		if isLate && pending == current.open && pending.parts[index].length == 0 && !current.isEnded {
+			break // Only a further listing shows that the process that listed the part has also sent it.
 		}
 		media := current.appended.first
 		if index == 0 {
@@ -139,6 +170,9 @@ func (a *Adapter) emitOpenParts(owner *source, current *history, now time.Time) 
 		media.Label, media.IngestedAt, media.HasMoreParts = "part "+body.path, body.getArrivalTime(), true
 		if pending.parts[index].length == 0 {
 			a.files.remove(body.path)
+			if index == 0 {
+				current.appended.firstPath = body.path
+			}
 		}
 		err = errors.Join(err, a.appendPart(current, media, pending.parts[index], body.data, now))
 	}

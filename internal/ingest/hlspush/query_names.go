@@ -34,7 +34,7 @@ func (s *fileStore) adoptQueryName(name string) (uploadingPath string) {
 	delete(s.queryPaths, name)
 	if stored := s.files[path]; stored != nil {
 		s.remove(path)
-		s.complete(Upload{name, stored.order, stored.startedAt, stored.queueDelay}, stored.data, stored.completedAt)
+		s.complete(Upload{name, stored.order, stored.startedAt, stored.queueDelay, stored.followsFailure}, stored.data, stored.completedAt)
 	}
 	return ""
 }

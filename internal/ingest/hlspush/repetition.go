@@ -70,6 +70,9 @@ func (a *Adapter) findRepeatedBody(current *history, pending *entry, path string
 	if earlier == nil || earlier.run != current.run || !a.files.failedAt[path].IsZero() {
 		return nil
 	}
+	if !pending.isListedTwice && current.isBodyOfLaterEntry(pending, earlier.file) {
+		return nil
+	}
 	if earlier.isRepeated {
 		return earlier.file
 	}

@@ -75,8 +75,8 @@ func (a *Adapter) findResource(kind string, paths []string, current *history, pe
 		}
 		stored = own
 	}
-	precedesRestart := stored != nil && stored != current.process.files[path].file && current.restart != nil && max(stored.order, stored.confirmedOrder) < current.restart.lastOrder
-	if precedesRestart && !a.files.failedAt[path].IsZero() {
+	precedesRestart := stored != nil && stored != current.process.files[path].file && current.restart != nil && max(stored.order, stored.confirmedOrder) <= current.restart.lastOrder
+	if precedesRestart && !a.files.failedAt[path].IsZero() || stored != nil && kind == kindSection && current.isSectionLostAt(pending, stored) {
 		// The restarted encoder tried to replace the file.
 		a.files.remove(path)
 		a.files.revision++
@@ -91,6 +91,10 @@ func (a *Adapter) findResource(kind string, paths []string, current *history, pe
 		return nil, fmt.Errorf("its %s %s was not uploaded, or only by an earlier encoder process; restart the encoder or have it resend the file", kind, path)
 	case len(stored.data) > maxResourceSize:
 		return nil, fmt.Errorf("its %s %s has %d bytes, which exceeds the limit of %d", kind, path, len(stored.data), maxResourceSize)
+	case kind == kindKey && current.process.isKeyLost(pending, body, stored):
+		return nil, fmt.Errorf("its stored key %s does not decrypt it; restart the encoder or have it resend the file", path)
+	case kind == kindSection && current.precedesNewSection(pending, body, stored):
+		return nil, fmt.Errorf("its %s %s was uploaded only for a later discontinuity", kind, path)
 	case a.files.isUploading(path, stored.order, max(pending.listedOrder, body.order)) && !(current.isClosed && kind == kindSection && stored == current.process.files[path].file):
 		return nil, fmt.Errorf("the upload of its %s %s %w", kind, path, errUploading)
 	case stored.order > current.lastOrder && current.wasResourceMissing(path, stored.completedAt.Add(-pending.duration*3/4)):
@@ -103,6 +107,9 @@ func (a *Adapter) findResource(kind string, paths []string, current *history, pe
 	}
 	a.files.useAsResource(stored, now)
 	current.process.useFile(stored)
+	if kind == kindKey {
+		current.process.recordDecryption(pending, body, stored)
+	}
 	stored.confirmedOrder = max(stored.confirmedOrder, current.firstOrder)
 	if stored.resource == nil {
 		stored.resource = &segment.Resource{Extension: getExtension(path), Data: stored.data, Path: path}
@@ -115,5 +122,21 @@ func (h *history) wasResourceMissing(path string, cutoff time.Time) bool {
 	return slices.ContainsFunc(h.entries, func(waiting *entry) bool {
 		wasMissing := !waiting.resourceMissingAt.IsZero() && waiting.resourceMissingAt.Before(cutoff)
 		return waiting.state == statePending && wasMissing && (slices.Contains(waiting.initPaths, path) || waiting.usesKey(path))
+	})
+}
+
+// isSectionLostAt reports whether a failed replacement of section may have been that of pending: no segment has used
+// section, or pending has a discontinuity and the replacement began after the previous entry was listed.
+func (h *history) isSectionLostAt(pending *entry, section *file) bool {
+	previous := h.findEntry(pending.number - 1)
+	return section.resource == nil && section.knownAt.IsZero() && section.isSuperseded() ||
+		pending.discontinuity && previous != nil && section.failedReplacement.order > previous.listedOrder
+}
+
+// precedesNewSection reports whether the bytes of section first arrived well after body, the segment of pending, and a
+// discontinuity follows pending. They are then those of the segments after that discontinuity.
+func (h *history) precedesNewSection(pending *entry, body, section *file) bool {
+	return section.changedAt.Sub(body.startedAt) > pending.duration*3/4 && slices.ContainsFunc(append(slices.Clip(h.entries), h.open), func(later *entry) bool {
+		return later != nil && later.number > pending.number && later.discontinuity && later.listedOrder > section.order
 	})
 }

@@ -30,7 +30,7 @@ type comparison struct {
 
 	// hasConflict: a number has another path, duration or time than in the history.
 	hasConflict, hasPathConflict bool
-	// hasConflictingBody: the body of such an entry has arrived.
+	// hasConflictingBody: the body of such an entry has arrived, or the listing advances and a second upload of it has begun.
 	hasConflictingBody bool
 	// hasBody: some listed body has arrived and is unconsumed.
 	hasBody bool
@@ -71,6 +71,7 @@ func compareListing(current *history, received *listing, files *fileStore) compa
 			result.hasReplacedSection = true
 		}
 	}
+	isOvertaken := received.order < current.lastOrder && !result.advances && (len(received.entries) > 1 || received.open != nil)
 	for _, listed := range received.entries {
 		body, knownEntry := files.files[files.resolvePath(listed.paths)], current.findEntry(listed.number)
 		isFirstPart := body == nil && len(listed.parts) > 0
@@ -79,6 +80,9 @@ func compareListing(current *history, received *listing, files *fileStore) compa
 		}
 		if listed.isListedTwice && knownEntry != nil && result.advances {
 			body = nil // The upload belongs to a new entry with the same path.
+		}
+		if body != nil && isOvertaken && body.order > received.order {
+			body = nil // A later listing has overtaken this one, and the encoder may have reused the name since.
 		}
 		result.hasBody = result.hasBody || body != nil
 		result.hasNewBody = result.hasNewBody || body != nil && body.order > current.lastOrder
@@ -89,7 +93,7 @@ func compareListing(current *history, received *listing, files *fileStore) compa
 		case knownEntry.getPath() != listed.getPath() || knownEntry.duration != listed.duration || hasTimeConflict(knownEntry.listedEntry, listed):
 			result.hasConflict = true
 			result.hasPathConflict = result.hasPathConflict || knownEntry.getPath() != listed.getPath()
-			result.hasConflictingBody = result.hasConflictingBody || body != nil
+			result.hasConflictingBody = result.hasConflictingBody || body != nil || result.advances && knownEntry.isPaired && files.hasIncompleteUpload(listed.paths)
 		default:
 			result.matchCount++
 			result.lacksReupload = result.lacksReupload || knownEntry.isPaired && body == nil

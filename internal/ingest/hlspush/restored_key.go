@@ -13,6 +13,10 @@ import (
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
+// minDecryptedCount is the number of consecutive decrypted segments that shows real encryption. Arbitrary bytes pass
+// as one in about 1 case of 65,000.
+const minDecryptedCount = 2
+
 // verifyRestoredKeys fails if one of keys is a restored AES-128 key that does not decrypt body, a whole segment.
 func (a *Adapter) verifyRestoredKeys(keys []segment.Key, body []byte) error {
 	if !hasLastBlock(body) {
@@ -44,20 +48,80 @@ func (a *Adapter) verifyRestoredKeys(keys []segment.Key, body []byte) error {
 	return nil
 }
 
-// findDecryptingKey returns the one of two uploads of the AES-128 key of pending that decrypts body, its segment. It
-// returns nil if the padding does not decide, or if replaced is nil.
-func findDecryptingKey(pending *entry, body []byte, stored, replaced *file) *file {
-	if replaced == nil || !pending.hasEncryptedParts || len(pending.keys) != 1 || !slices.Contains(pending.keys[0].paths, stored.path) || !hasLastBlock(body) {
+// canVerifyKey reports whether the padding of body, the segment of e, depends only on the AES-128 key at path.
+func (e *listedEntry) canVerifyKey(path string, body []byte) bool {
+	return e.hasEncryptedParts && len(e.keys) == 1 && slices.Contains(e.keys[0].paths, path) && hasLastBlock(body)
+}
+
+// findDecryptingKey returns the upload of the AES-128 key of pending that decrypts body, its segment: stored, one that stored
+// has replaced, or used, which may be nil. It returns nil if there is only one key, or if the padding does not decide.
+func findDecryptingKey(pending *entry, body []byte, stored, used *file) *file {
+	if !pending.canVerifyKey(stored.path, body) {
 		return nil
 	}
-	decrypting := slices.DeleteFunc([]*file{stored, replaced}, func(key *file) bool {
-		block, err := aes.NewCipher(key.data)
-		return err != nil || measurePadding(block, body) == 0
+	var keys []*file
+	for _, key := range slices.Concat([]*file{stored, used}, stored.earlierKeys) {
+		if key != nil && !slices.ContainsFunc(keys, func(other *file) bool { return other.checksum == key.checksum }) {
+			keys = append(keys, key)
+		}
+	}
+	if len(keys) == 1 {
+		return nil
+	}
+	// A wrong key gives a padding of one byte in 1 of 256 segments, so an older key needs more evidence than that.
+	isConfirmed := func(key *file) bool { return key.isDecryptionConfirmed(pending.keys[0], body) }
+	decrypting := slices.DeleteFunc(keys, func(key *file) bool {
+		return key.measureKeyPadding(body) == 0 || key != stored && key != used && !isConfirmed(key)
 	})
+	if len(decrypting) > 1 {
+		decrypting = slices.DeleteFunc(decrypting, func(key *file) bool { return !isConfirmed(key) })
+	}
 	if len(decrypting) != 1 {
 		return nil
 	}
 	return decrypting[0]
+}
+
+// measureKeyPadding returns measurePadding of body with f as the key, or 0 if f is no AES key.
+func (f *file) measureKeyPadding(body []byte) int {
+	block, err := aes.NewCipher(f.data)
+	if err != nil {
+		return 0
+	}
+	return measurePadding(block, body)
+}
+
+// isDecryptionConfirmed reports whether f, as the key of the tag listed, gives body a padding that chance does not explain.
+func (f *file) isDecryptionConfirmed(listed listedKey, body []byte) bool {
+	if paddingSize := f.measureKeyPadding(body); paddingSize != 1 {
+		return paddingSize > 1
+	}
+	block, _ := aes.NewCipher(f.data)                            // measureKeyPadding has accepted it.
+	attributes, _ := playlist.ParseAttributes(listed.attributes) // newListedKeys has formatted them.
+	return startsWithMedia(block, attributes.Get("IV"), body)
+}
+
+// isKeyLost reports whether key is not that of body, the segment of pending. A body need not be valid media, so a failed
+// decryption counts only if p has shown that it encrypts its segments, or if an upload that may have been the key has failed.
+func (p *process) isKeyLost(pending *entry, body, key *file) bool {
+	if len(key.data) != keySize || !pending.canVerifyKey(key.path, body.data) {
+		return false
+	}
+	if key.failedReplacement.order > 0 || key.followsFailure && key.order > max(pending.listedOrder, body.order) {
+		return !key.isDecryptionConfirmed(pending.keys[0], body.data)
+	}
+	return p.decryptedCount >= minDecryptedCount && key.measureKeyPadding(body.data) == 0
+}
+
+// recordDecryption updates p.decryptedCount with body, the segment of pending, and its key.
+func (p *process) recordDecryption(pending *entry, body, key *file) {
+	switch {
+	case p.decryptedCount >= minDecryptedCount:
+	case pending.canVerifyKey(key.path, body.data) && key.isDecryptionConfirmed(pending.keys[0], body.data):
+		p.decryptedCount++
+	default:
+		p.decryptedCount = 0
+	}
 }
 
 // startsWithMedia reports whether the first block of ciphertext decrypts to the start of an fMP4, packed audio or WebVTT segment.

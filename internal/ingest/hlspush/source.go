@@ -99,6 +99,8 @@ func (s *source) applyListing(received *listing, files *fileStore) {
 		return
 	case current.restart != nil && received.order < current.firstOrder:
 		return // The request began before the restart.
+	case s.tie == nil && current.isRestartDeclaredBy(received, files):
+		// No earlier process can have sent it, so it starts no tie.
 	case s.holdTiedListing(received, files):
 		return
 	}
@@ -109,10 +111,16 @@ func (s *source) applyListing(received *listing, files *fileStore) {
 		s.resumeProcess(continued, received, files)
 	case current.isOpenSegmentRestartedBy(received, files) && !comparison.isRestart():
 		// A history starts with a complete segment, so the new process's parts stay stored until it lists one.
+		current.open.parts = current.open.parts[:min(len(current.open.parts), len(current.appended.bodies))]
 		if comparison.advances {
 			s.startHistory(received).raiseFloor(current.floor)
 		} else if received.isEnded {
 			current.isEnded = true
+		}
+	case current.isResumedWithParts(received):
+		// The listing that completes the segment starts a history, which would append its parts again.
+		if len(current.appended.bodies) == 0 {
+			current.open = nil
 		}
 	case (!comparison.advances || comparison.hasChangedBody) && current.isContinuedOnTime(received, comparison):
 		current.merge(received) // A changed body is from a second encoder.

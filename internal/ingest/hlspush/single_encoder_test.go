@@ -1,0 +1,206 @@
+package hlspush
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/testutil"
+)
+
+// listProcesses returns a process for each lifetime in milliseconds. Each starts 1 s after its predecessor was killed.
+func listProcesses(lifetimes ...time.Duration) (processes []processScenario) {
+	for _, lifetime := range lifetimes {
+		processes = append(processes, processScenario{downtime: time.Second, lifetime: lifetime * time.Millisecond})
+	}
+	return processes
+}
+
+// listFault returns one fault. offset and duration are in milliseconds.
+func listFault(process int, offset time.Duration, fileKind, effect string, duration time.Duration) []uploadFault {
+	return []uploadFault{{process, offset * time.Millisecond, fileKind, effect, duration * time.Millisecond}}
+}
+
+// checkScenario runs s with defaults for its zero fields. It fails for any violation.
+func checkScenario(t *testing.T, s encoderScenario) error {
+	s.renditionCount, s.windowLength = cmp.Or(s.renditionCount, 1), cmp.Or(s.windowLength, 3)
+	s.numbering, s.bodyDelay = cmp.Or(s.numbering, "zero"), cmp.Or(s.bodyDelay, -2*time.Millisecond)
+	f, violations := s.findViolations(t)
+	if len(violations) > 0 {
+		return fmt.Errorf("violations %q, problems %q", violations, f.problems)
+	}
+	return nil
+}
+
+func runScenarios(t *testing.T, scenarios map[string]encoderScenario) {
+	for name, scenario := range scenarios {
+		if err := checkScenario(t, scenario); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+// TestRandomSingleEncoderKeepsTheInvariants runs seeded scenarios. knownSeeds show N295, N296 or N298.
+func TestRandomSingleEncoderKeepsTheInvariants(t *testing.T) {
+	knownSeeds := []uint64{148, 481, 507, 704, 848, 932, 1174, 1239, 1607, 1831, 2055, 2168, 2485, 2549, 2599, 2842}
+	for seed := range testutil.SelectByMode[uint64](100, 3000) {
+		scenario := drawEncoderScenario(seed)
+		if _, violations := scenario.findViolations(t); len(violations) > 0 && !slices.Contains(knownSeeds, seed) {
+			t.Errorf("seed %d: %q in %+v", seed, violations, scenario)
+		}
+	}
+}
+
+func TestDelayedSegmentKeepsItsRotatedKey(t *testing.T) {
+	for name, faults := range map[string][]uploadFault{
+		"slow upload": listFault(0, 2900, "media", "slow", 1300), "burst": listFault(0, 1700, "media", "retry", 3400),
+	} {
+		scenario := encoderScenario{renditionCount: 1, windowLength: 3, numbering: "zero", bodyDelay: 40 * time.Millisecond, keyInterval: 3, processes: listProcesses(8600), faults: faults}
+		if f, violations := scenario.findViolations(t); len(violations) > 0 || len(f.published["a"]) != 8 {
+			t.Errorf("%s: expected 8 segments and no violation, got %d and %q", name, len(f.published["a"]), violations)
+		}
+	}
+}
+
+func TestSegmentWhoseKeyIsLostGetsNoOtherKey(t *testing.T) {
+	runScenarios(t, map[string]encoderScenario{
+		"first key":   {keyInterval: 3, processes: listProcesses(8600), faults: listFault(0, 0, "resource", "abort", 0)},
+		"rotated key": {keyInterval: 3, processes: listProcesses(8600), faults: listFault(0, 3000, "resource", "abort", 0)},
+	})
+}
+
+func TestSegmentWaitsForAKeyThatFollowsIt(t *testing.T) {
+	const firstKey, secondKey = "the-first-key-16", "a-rotated-key-16"
+	f := newFixture(t)
+	e := f.startEncoder("x", 0, "a")
+	e.header = "#EXT-X-KEY:METHOD=AES-128,URI=\"key\"\n"
+	f.put("key", firstKey)
+	keys := []string{firstKey, firstKey, firstKey, secondKey, secondKey}
+	for _, key := range keys {
+		e.runRound(func(rendition string, number int) {
+			f.put(e.getSegmentPath(rendition, number), encryptSegment(t, key, fmt.Sprintf("%20d", number)))
+			e.putPlaylist(rendition, number)
+			f.advance(50 * time.Millisecond)
+			f.put("key", key)
+		})
+	}
+	var actual []string
+	for _, sealed := range f.published["a"] {
+		actual = append(actual, string(sealed.Keys[0].Resource.Data))
+	}
+	if !slices.Equal(actual, keys) {
+		t.Errorf("expected the keys %q, got %q", keys, actual)
+	}
+}
+
+func TestSegmentWhoseSectionIsLostGetsNoOtherSection(t *testing.T) {
+	runScenarios(t, map[string]encoderScenario{
+		"after one segment":       {section: "start", hasDates: true, processes: listProcesses(1600, 8600), faults: listFault(1, 0, "resource", "abort", 0)},
+		"after an unused section": {section: "start", processes: listProcesses(600, 8600), faults: listFault(1, 0, "resource", "abort", 0)},
+		"at a discontinuity":      {section: "start", numbering: "appended", processes: listProcesses(8600, 8600), faults: listFault(1, 0, "resource", "abort", 0)},
+		"before a discontinuity":  {section: "start", numbering: "appended", processes: listProcesses(8600, 8600), faults: listFault(0, 0, "resource", "abort", 0)},
+	})
+}
+
+func TestWrappingNamesKeepTheirBodies(t *testing.T) {
+	runScenarios(t, map[string]encoderScenario{
+		"slow first segment":       {wrapCount: 4, processes: listProcesses(8600, 8600), faults: listFault(1, 0, "media", "slow", 2670)},
+		"burst":                    {wrapCount: 5, processes: listProcesses(8600, 8600), faults: listFault(1, 0, "media", "retry", 3800)},
+		"burst of playlists first": {wrapCount: 4, bodyDelay: 2 * time.Millisecond, processes: listProcesses(18600), faults: listFault(0, 9010, "media", "retry", 3940)},
+		"burst at the start":       {wrapCount: 4, processes: listProcesses(8600), faults: listFault(0, 0, "playlist", "retry", 3840)},
+		"lost key":                 {wrapCount: 5, windowLength: 4, keyInterval: 3, processes: listProcesses(8600), faults: listFault(0, 0, "resource", "abort", 0)},
+		"slow playlist":            {wrapCount: 7, windowLength: 5, processes: listProcesses(14600), faults: listFault(0, 6210, "playlist", "slow", 2140)},
+		"slow playlist of parts":   {wrapCount: 4, hasParts: true, processes: listProcesses(8600), faults: listFault(0, 3050, "playlist", "slow", 770)},
+		"unlisted body":            {wrapCount: 4, bodyDelay: -40 * time.Millisecond, processes: listProcesses(5020, 8600), faults: listFault(1, 0, "media", "abort", 0)},
+	})
+}
+
+func TestRestartMixesAndRepeatsNoParts(t *testing.T) {
+	ended := listProcesses(5050, 8600)
+	ended[0].sendsEndList = true
+	scenarios := map[string]encoderScenario{
+		"listed part without a body": {numbering: "continued", bodyDelay: 40 * time.Millisecond, processes: listProcesses(5520, 8600)},
+		"lost first part":            {numbering: "appended", processes: listProcesses(8600, 8600), faults: listFault(1, 0, "media", "abort", 0)},
+		"second restart":             {numbering: "appended", section: "start", processes: listProcesses(8600, 2600, 8600)},
+		"no appended part":           {numbering: "continued", bodyDelay: 40 * time.Millisecond, processes: listProcesses(6270, 8600)},
+		"new discontinuity":          {numbering: "appended", bodyDelay: 40 * time.Millisecond, processes: listProcesses(6270, 8600)},
+		"unlisted parts":             {numbering: "clock", wrapCount: 5, bodyDelay: 2 * time.Millisecond, processes: listProcesses(600, 8600)},
+		"after EXT-X-ENDLIST":        {numbering: "appended", processes: ended},
+	}
+	for name, scenario := range scenarios {
+		scenario.hasParts = true
+		scenarios[name] = scenario
+	}
+	runScenarios(t, scenarios)
+}
+
+func TestRestartWithoutADiscontinuityTagMixesNoParts(t *testing.T) {
+	for openCount := 1; openCount < partsPerSegment; openCount++ {
+		f := newFixture(t)
+		f.put("master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\na.m3u8\n")
+		lines := f.pushNumberedParts("x", 0, 3*partsPerSegment+openCount, 0, "")
+		f.advance(time.Second)
+		f.pushNumberedParts("y", 3, 4*partsPerSegment, 0, lines)
+		f.advance(time.Second)
+		first, second := &partEncoder{label: "x"}, &partEncoder{label: "y"}
+		f.expect(strings.Join([]string{first.formatSegments(3), first.formatParts(3*partsPerSegment, 3*partsPerSegment+openCount), "|", second.formatSegments(4)}, " "), "a")
+		f.expectMatchingResources()
+	}
+}
+
+func TestDatedRestartAfterOneSegmentSurvivesALostUpload(t *testing.T) {
+	runScenarios(t, map[string]encoderScenario{
+		"aborted": {hasDates: true, processes: listProcesses(1600, 8600), faults: listFault(1, 0, "media", "abort", 0)},
+		"slow":    {hasDates: true, section: "open", processes: listProcesses(1600, 8600), faults: listFault(1, 0, "media", "slow", 2800)},
+	})
+}
+
+func TestUndatedRestartAfterOneSegmentSurvivesALostUpload(t *testing.T) {
+	testutil.ExpectFailure(t, "N295", checkScenario(t, encoderScenario{processes: listProcesses(1600, 8600), faults: listFault(1, 0, "media", "abort", 0)}))
+}
+
+func TestPartThatIsDelayedForACycleOfNamesStaysInItsSegment(t *testing.T) {
+	testutil.ExpectFailure(t, "N296", checkScenario(t, encoderScenario{hasParts: true, wrapCount: 4, processes: listProcesses(8600, 8600), faults: listFault(1, 0, "media", "blocking", 2640)}))
+}
+
+func TestRestartWithoutADiscontinuityTagMixesNoByteRanges(t *testing.T) {
+	f := newFixture(t)
+	f.put("master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\na.m3u8\n")
+	pushRanges := func(label string, start, end int) {
+		e := &partEncoder{fixture: f, label: label, usesByteRanges: true}
+		var upload Upload
+		for position := start; position < end; position++ {
+			f.advance(partDuration)
+			index := position % partsPerSegment
+			if index == 0 {
+				upload = f.adapter.BeginUpload(fmt.Sprintf("s%d.m4s", position/partsPerSegment), f.now)
+			}
+			if prefix := e.formatParts(position-index, position+1); index < partsPerSegment-1 {
+				f.adapter.ObserveProgress(upload, []byte(prefix), f.now)
+			} else {
+				testutil.Must(t, f.complete(upload, prefix))
+			}
+			e.putPlaylist(position)
+		}
+		if end%partsPerSegment > 0 {
+			f.adapter.FailUpload(upload, f.now)
+		}
+		f.advance(time.Second)
+	}
+	pushRanges("x", 0, 14)
+	pushRanges("y", 12, 20)
+	var violation error
+	if actual := f.describe("a"); strings.Contains(actual, "x13y14") {
+		violation = fmt.Errorf("a segment has parts of two processes: %s", actual)
+	}
+	testutil.ExpectFailure(t, "N297", violation)
+}
+
+func TestFirstSegmentKeepsItsSectionThroughAnImmediateRestart(t *testing.T) {
+	processes := listProcesses(8600, 1100, 8600)
+	processes[2].downtime = 70 * time.Millisecond
+	testutil.ExpectFailure(t, "N298", checkScenario(t, encoderScenario{section: "start", hasDates: true, processes: processes}))
+}

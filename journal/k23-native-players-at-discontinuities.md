@@ -31,6 +31,11 @@ separate audio, and 5.8 to 6.8 s beyond an outage of 30 s.
 
 **Test.** `TestGStreamerContinuesWhenPushedTimestampsRestart` in `test/players` requires a freeze of at most 12 s, and is expected to fail at 6 s. `TestGStreamerSkipsOneSegmentOnlyAtAJumpOfTimestamps` is in `internal/delivery`.
 
+## mpv with fMP4 and separate audio: open
+
+A tester (a model) restarted the documented fMP4 encoder after 20 and 37 s, and mpv froze for 21 and 39 s, as with ea79850. We infer that libavformat reads the playlist with the lowest timestamp, and starves the other until the new timestamps pass the old ones.
+No fix was tried, and no test shows it. The bytes cannot be changed, and continuous timestamps avoid the jump.
+
 ## Chromium's player: fixed
 
 It ended after a pause that began during a reload and lasted for one to two segments.

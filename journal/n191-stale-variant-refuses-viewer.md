@@ -9,6 +9,8 @@
 **Fix.** A remembered variant counts if the viewer cannot have played a higher one since. That holds while the player keeps reloading its playlist, as a paused one does.
 After a silence it holds for 30 s on the edge of the join, if the session's URLs each lead to one edge, neither listed edge has forwarded it, and the backup answers that it has served nothing higher.
 
+**Limit.** After a silence, the fix covers only a session on the edge of its join, whose URLs each lead to one edge. It does not apply behind a load balancer or with a `shared_url`, where any edge may have served the viewer.
+
 **Cost.** A session that may have played elsewhere still resumes with any variant, since it looks like a failover, and refusing a watching viewer is the worse error.
 If a viewer leaves its home, switches upward, and returns within 30 s while its backup has restarted and is healthy again, it is held to its earlier variant. That follows from the code and was not run.
 

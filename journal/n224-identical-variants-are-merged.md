@@ -13,7 +13,12 @@ All four JavaScript players then played on without a freeze through the sample V
 
 **Cost.** Those playlists differ from the encoder's attribute by 1 bit/s.
 
-**Open on an edge.** db6364e did the same in a script's join, and the players continued there too. It was undone, because the join's contract is that variants keep the encoder's attributes.
-Adding an attribute that hls.js compares, such as `HDCP-LEVEL=NONE`, would keep them, but separates only a few variants. It was not tried.
+**Undone.** db6364e did the same in a script's join, and the players continued there too. But an edge's join [keeps the encoder's values](../docs/players.md#when-one-rendition-stops).
 
-**Tests.** `TestIdenticalVariantsGetDistinctBandwidthsOnlyOnRequest` in `internal/playlist`; `TestCachesGetIdenticalVariantsSeparated` and the expected failure `TestScriptCanTellIdenticalVariantsApartOnAnEdge` in `internal/delivery`.
+**Fix, on an edge.** A script's join adds `VIDEO-RANGE=SDR` to each further identical variant that declares no range. That is the attribute's default. hls.js has its text in the key of a level, and uses the default everywhere else.
+Default hls.js, Shaka Player and video.js then froze for at most 0.6 s in one run. `HDCP-LEVEL=NONE` was rejected by reading: hls.js sorts its levels by that attribute first, so the variant would rank above all higher ones.
+
+**Still open.** A third identical variant is merged with the second, and variants that declare a `VIDEO-RANGE` with each other. The key's other attributes have no default that could be added.
+
+**Tests.** `TestIdenticalVariantsGetDistinctBandwidthsOnlyOnRequest` in `internal/playlist`; `TestCachesGetIdenticalVariantsSeparated`, `TestScriptCanTellIdenticalVariantsApartOnAnEdge` and the expected failure
+`TestScriptCanTellThreeIdenticalVariantsApartOnAnEdge` in `internal/delivery`; `TestPlayersLeaveAStoppedVariantThatEqualsAnother` in `test/players` (long mode).

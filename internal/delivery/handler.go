@@ -44,6 +44,8 @@ type Settings struct {
 	OtherEdges []routing.Edge
 	Locator    routing.Locator
 	Limits     admission.Limits
+	// IsDisabled is true for an edge that the cluster file disables. It admits a routed join only if no other edge has room.
+	IsDisabled bool
 
 	CDN CDNSettings
 

@@ -51,6 +51,8 @@ func (h *Handler) serveJoin(request *transport.Request, streamName, subject stri
 		Pathways:    []playlist.Pathway{{ID: homePathway, Prefix: getSessionPrefix(request, stream.Name) + token + "/"}},
 		IsAvailable: offer.listsRendition,
 		ListsParts:  media != offer.highest,
+
+		MarksDuplicates: isBrowserScript(request),
 	}
 	if !options.ListsParts && h.requestsParts(request, offer) {
 		h.metrics.latencyFallbacks.Inc()

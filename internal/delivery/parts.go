@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"maps"
 	"net/http"
 	"slices"
@@ -92,6 +93,14 @@ func (h *Handler) buildPartOptions(listed *cache.PartWindow) playlist.PartOption
 		if other := renditions[name].PartWindow(); other != nil && name != last.Rendition && isReported(last.Multivariant, name) {
 			options.HoldBack = max(options.HoldBack, playlist.ComputePartHoldBack(other.Window.Segments, other.Open, isSwitchable(last.Multivariant, name)))
 			options.Reports = append(options.Reports, playlist.BuildRenditionReport(other.Window.Last(), other.Open))
+		}
+	}
+	if options.Target == 0 {
+		targetDuration := time.Duration(playlist.GetTargetDuration(listed.Window.Segments)) * time.Second
+		options.HoldBackWithoutParts = max(playlist.MinHoldBackMultiple*targetDuration, last.HoldBack)
+		// Shaka Player takes its latency from the playlist that it has parsed last, and does not wait for subtitles.
+		if declared := findAlternate(listAlternates(last.GetDeclaration()), last.Rendition); declared != nil && declared.mediaType == "SUBTITLES" {
+			options.HoldBackWithoutParts = cmp.Or(options.HoldBack, options.HoldBackWithoutParts)
 		}
 	}
 	return options

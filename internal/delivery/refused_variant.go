@@ -48,7 +48,11 @@ func (h *Handler) refuseVariant(request *transport.Request, t *target, cause rea
 		return h.refuse(request, cause, now), true
 	}
 	h.metrics.refusals[cause].Inc()
-	return respond(newRedirect(appendQuery("../"+lower+"/"+t.fileName, request, nil))), true
+	var omittedNames []string
+	if refused := findWindow(offer.stream, t.rendition); refused != nil && !continuesNumbers(offer.windows[lower], refused) {
+		omittedNames = []string{listedParameter} // The lower variant may never reach that MSN.
+	}
+	return respond(newRedirect(appendQuery("../"+lower+"/"+t.fileName, request, nil, omittedNames...))), true
 }
 
 // findLowerVariant returns the rendition of multivariant, which may be nil, with the highest BANDWIDTH below that of

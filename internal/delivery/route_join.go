@@ -91,8 +91,9 @@ func (h *Handler) routeJoin(request *transport.Request, route *viewerRoute, now 
 	}
 	state := h.options.Source.StreamState(route.stream)
 	isBehind := state != cache.StateServing && state != cache.StateCatchingUp
-	chosen := h.chooseJoinRoute(request, isBehind, now)
-	if isBehind && chosen.Hop.Via == nil {
+	prefersOtherEdge := isBehind || h.settings.Load().IsDisabled
+	chosen := h.chooseJoinRoute(request, prefersOtherEdge, now)
+	if prefersOtherEdge && chosen.Hop.Via == nil {
 		chosen = h.chooseJoinRoute(request, false, now)
 	}
 	if chosen.IsLocal {

@@ -34,7 +34,8 @@ func avoidTimestampJumps(segments []*segment.Segment, hasEnded bool) []*segment.
 	return segments[startIndex:endIndex]
 }
 
-// listJumpIndexes returns the indexes of the segments whose timestamps neither follow their predecessor's nor keep up with the time between their uploads.
+// listJumpIndexes returns the indexes of the segments whose timestamps do not follow their predecessor's. A jump by the
+// duration of an outage counts too, because the player's clock stops while it rebuffers.
 func listJumpIndexes(segments []*segment.Segment) (indexes []int) {
 	var previous *segment.Segment
 	for index, current := range segments {
@@ -45,7 +46,7 @@ func listJumpIndexes(segments []*segment.Segment) (indexes []int) {
 			before, hasBefore := readDecodingTime(previous)
 			after, hasAfter := readDecodingTime(current)
 			limit := minJumpDurationCount * max(previous.Duration, current.Duration, time.Second)
-			if hasBefore && hasAfter && (after-before < -limit || after-before > limit+max(current.IngestedAt.Sub(previous.IngestedAt), 0)) {
+			if hasBefore && hasAfter && (after-before).Abs() > limit {
 				indexes = append(indexes, index)
 			}
 		}

@@ -34,7 +34,7 @@ func TestGStreamerSkipsOneSegmentOnlyAtAJumpOfTimestamps(t *testing.T) {
 	for _, test := range []struct {
 		restartTime, pause time.Duration
 		isJump             bool
-	}{{0, 0, true}, {time.Hour, 0, true}, {18 * time.Second, 0, false}, {50 * time.Second, 30 * time.Second, false}} {
+	}{{0, 0, true}, {time.Hour, 0, true}, {18 * time.Second, 0, false}, {50 * time.Second, 30 * time.Second, true}} {
 		segments := buildRestartedSegments(t, test.restartTime, test.pause)
 		var firstMSN, lastMSN uint64
 		for endIndex := 10; endIndex <= len(segments); endIndex++ {

@@ -35,6 +35,8 @@ type MultivariantOptions struct {
 	VariantQuery string
 	// SeparatesVariants applies separateVariants.
 	SeparatesVariants bool
+	// MarksDuplicates applies markDuplicateVariants.
+	MarksDuplicates bool
 }
 
 // RenderMultivariant lists the available entries of source once per pathway, in the encoder's order
@@ -60,6 +62,8 @@ func RenderMultivariant(source *segment.Multivariant, options MultivariantOption
 	}
 	if options.SeparatesVariants {
 		separateVariants(entries)
+	} else if options.MarksDuplicates {
+		markDuplicateVariants(entries)
 	}
 
 	var text strings.Builder

@@ -32,6 +32,9 @@ const (
 type PartOptions struct {
 	// Target is the result of GetPartTarget. HoldBack is the maximum of ComputePartHoldBack over the stream's renditions.
 	Target, HoldBack time.Duration
+	// HoldBackWithoutParts, if positive, is the PART-HOLD-BACK while Target is 0. Once Shaka Player has seen parts in any playlist of
+	// a stream, it requires that attribute in all of them.
+	HoldBackWithoutParts time.Duration
 	// StartOffset, if positive, adds EXT-X-START.
 	StartOffset time.Duration
 	// SegmentHoldBack is the least HOLD-BACK.
@@ -126,6 +129,8 @@ func (w *mediaWriter) writePartControl(segments []*segment.Segment) {
 	if parts.Target > 0 {
 		fmt.Fprintf(w, ",PART-HOLD-BACK=%s\n#EXT-X-PART-INF:PART-TARGET=%s", formatSeconds(parts.HoldBack), formatSeconds(parts.Target))
 		count = max(CountSegmentsBefore(segments, partListingMultiple)-parts.ExtraListingCount, 0)
+	} else if parts.HoldBackWithoutParts > 0 {
+		w.WriteString(",PART-HOLD-BACK=" + formatSeconds(parts.HoldBackWithoutParts))
 	}
 	w.firstPartMSN, w.options.Parts.FromMSN = segments[0].MSN+uint64(count), min(parts.FromMSN, segments[len(segments)-1].MSN+1)
 	if parts.FromMSN > segments[len(segments)-1].MSN && len(parts.Open) == 0 {

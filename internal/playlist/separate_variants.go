@@ -17,8 +17,8 @@ func separateVariants(items []Item) {
 			continue
 		}
 		attributes, rendition := item.Attributes, item.PlaylistURI()
-		declared, _ := strconv.ParseUint(attributes.Get("BANDWIDTH"), 10, 63) // ParseMultivariant has validated it.
-		key := variantKey{declared, attributes.Get("RESOLUTION"), attributes.Get("FRAME-RATE"), attributes.Get("CODECS"), attributes.Get("AUDIO")}
+		key := readVariantKey(attributes)
+		declared := key.bandwidth
 		for key.bandwidth > 1 && renditions[key] != "" && renditions[key] != rendition {
 			key.bandwidth--
 		}
@@ -26,4 +26,28 @@ func separateVariants(items []Item) {
 			items[index].Attributes = attributes.With(Attribute{Name: "BANDWIDTH", Value: strconv.FormatUint(key.bandwidth, 10)})
 		}
 	}
+}
+
+// markDuplicateVariants adds VIDEO-RANGE=SDR, which is the default, to each variant in items that hls.js would merge with an earlier
+// rendition. It changes no attribute, and so separates only the first of several identical variants from the others.
+func markDuplicateVariants(items []Item) {
+	renditions := map[variantKey]string{}
+	for index, item := range items {
+		attributes, rendition := item.Attributes, item.PlaylistURI()
+		if item.Tag != TagStreamInf || attributes.Has("VIDEO-RANGE") {
+			continue
+		}
+		key := readVariantKey(attributes)
+		key.audio = "" // hls.js merges variants across audio groups.
+		if first, exists := renditions[key]; !exists {
+			renditions[key] = rendition
+		} else if first != rendition {
+			items[index].Attributes = attributes.With(Attribute{Name: "VIDEO-RANGE", Value: "SDR"})
+		}
+	}
+}
+
+func readVariantKey(attributes Attributes) variantKey {
+	bandwidth, _ := strconv.ParseUint(attributes.Get("BANDWIDTH"), 10, 63) // ParseMultivariant has validated it.
+	return variantKey{bandwidth, attributes.Get("RESOLUTION"), attributes.Get("FRAME-RATE"), attributes.Get("CODECS"), attributes.Get("AUDIO")}
 }

@@ -167,6 +167,16 @@ func TestDocumentedHAProxyWaitsForAReloadOfALongSegment(t *testing.T) {
 	}
 }
 
+func TestDocumentedHAProxyWaitsForAHeldSteeringRequest(t *testing.T) {
+	testutil.RunInParallel(t)
+	address := startDocumentedHAProxy(t, httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		if strings.HasSuffix(request.URL.Path, "/steering.json") {
+			time.Sleep(1250 * time.Millisecond)
+		}
+	})))
+	requireStatus(t, http.StatusOK, "http://"+address+"/live/final/s/token/steering.json?_HLS_pathway=home", "")
+}
+
 func TestDocumentedHAProxyRepeatsOnlyAPollAfterA503(t *testing.T) {
 	testutil.RunInParallel(t)
 	var isRefusing atomic.Bool

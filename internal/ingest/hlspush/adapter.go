@@ -182,6 +182,7 @@ func (a *Adapter) Tick(now time.Time) {
 	a.reportOutdatedMultivariant(now)
 	a.files.evict(now)
 	a.markUnusedFiles(now)
+	a.recordLiveness(now)
 }
 
 // Drain appends every segment that is complete and reports the other uploads, because the publisher is about to exit.

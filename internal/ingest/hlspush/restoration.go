@@ -38,6 +38,8 @@ type restoration struct {
 	queuedAt, dequeuedAt time.Time
 	// isBurst becomes Snapshot.IsBurst.
 	isBurst bool
+	// isEncoderLive becomes Snapshot.IsEncoderLive.
+	isEncoderLive bool
 	// wasIdle is true if this process took the snapshot, and so has missed no upload since.
 	wasIdle bool
 	// isUnverified is true from the restoration until verifyRestoredFiles.

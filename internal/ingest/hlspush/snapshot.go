@@ -29,6 +29,8 @@ type Snapshot struct {
 	RegularPaths []string `json:"regular_paths,omitempty"`
 	// IsBurst is true if media arrived much faster than real time, so that its time of arrival tells little.
 	IsBurst bool `json:"burst,omitempty"`
+	// IsEncoderLive is true unless the encoder has ended its playlists or stopped sending them.
+	IsEncoderLive bool `json:"encoder_live,omitempty"`
 	// Resources maps upload paths to initialization sections and keys.
 	Resources map[string][]byte `json:"resources,omitempty"`
 	// Unused maps upload paths to the small files that no segment has used.
@@ -46,7 +48,7 @@ func (a *Adapter) GetRevision() uint64 { return a.files.revision }
 func (a *Adapter) TakeSnapshot() Snapshot {
 	snapshot := Snapshot{
 		AdoptedMultivariant: a.adopted, ObservedAt: a.observedAt, Names: maps.Clone(a.names), IsBurst: a.isBurst, Standby: a.takeStandbySnapshot(), Unused: a.listUnusedFiles(),
-		ListedCounts: map[string]int{}, LongestDurations: map[string]time.Duration{}, Anchors: map[string]Anchor{}, Resources: map[string][]byte{},
+		IsEncoderLive: a.isEncoderLive, ListedCounts: map[string]int{}, LongestDurations: map[string]time.Duration{}, Anchors: map[string]Anchor{}, Resources: map[string][]byte{},
 	}
 	for path := range a.names {
 		snapshot.ListedCounts[path] = a.restored.ListedCounts[path]

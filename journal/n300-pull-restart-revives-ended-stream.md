@@ -8,6 +8,9 @@
 
 **Fix.** If the data directory or the origins know the stream, and the pull has no record to resume from, it relays a playlist only once that has another segment than the first one that it fetched.
 
+**Failed attempt.** Each rendition first waited for its own next segment, and then started with its newest three. The promise check, with a publisher that restarted with an empty disk, lost a subtitle segment of 4 s that way.
+One running rendition now releases the others, and a playlist that is appended to after a pause starts after its old segments.
+
 **Cost.** Such a pull, as on a standby, starts up to one segment later. It does not pass on an `EXT-X-ENDLIST` that the source wrote before it started, so a stream whose writer was lost then needs `stream end`.
 A publisher with an empty data directory waits up to 1 s for an origin before it pulls.
 

@@ -129,7 +129,7 @@ func (f *follower) reloadPlaylist(ctx context.Context, target url.URL, canBlock 
 	if err != nil {
 		return err
 	}
-	if len(f.text) > 0 && bytes.Equal(fetched.body, f.text) {
+	if isReleased := f.mustProveLiveness && f.puller.liveness.wasRunning.Load(); len(f.text) > 0 && bytes.Equal(fetched.body, f.text) && !isReleased {
 		return f.retryFailedFiles(ctx)
 	}
 	if err := f.relayPlaylist(ctx, fetched, playlistURL); errors.Is(err, errAwaitsRestart) {

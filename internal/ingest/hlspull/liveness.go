@@ -1,6 +1,11 @@
 package hlspull
 
-import "github.com/segrelay/segrelay/internal/playlist"
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/playlist"
+)
 
 // An origin keeps serving the last playlist of a broadcast that is over. Its segments would look new to a publisher that has
 // just started, and would reopen the stream that has ended.
@@ -11,21 +16,40 @@ type playlistEnd struct {
 	// newestOffset is 0 unless listByteRanges has a result.
 	newestOffset int64
 	hasEndList   bool
+	fetchedAt    time.Time
 }
 
-// awaitsProgress reports whether media may be left from an earlier broadcast: no playlist since the first has had another segment.
+// sourceLiveness is what the followers of one stream have seen of its source. It is safe for concurrent use.
+type sourceLiveness struct {
+	// hasAdvanced is true once a playlist has had another segment. wasRunning is true if that continued a first playlist without a pause.
+	hasAdvanced, wasRunning atomic.Bool
+}
+
+// awaitsProgress reports whether media may be left from an earlier broadcast: no playlist since the first has had another
+// segment. If media is appended to such a playlist, it moves the cursor past the old segments.
 func (f *follower) awaitsProgress(media *playlist.Media) bool {
 	if !f.mustProveLiveness {
 		return false
 	}
-	current := playlistEnd{endMSN: getEndMSN(media), hasEndList: media.EndList}
+	shared, current := &f.puller.liveness, playlistEnd{endMSN: getEndMSN(media), hasEndList: media.EndList, fetchedAt: time.Now()}
 	if ranges := listByteRanges(media); len(ranges) > 0 {
 		current.newestOffset = ranges[len(ranges)-1].offset
 	}
 	if f.firstEnd == nil {
-		f.firstEnd = &current
+		f.firstEnd, f.mustProveLiveness = &current, !shared.hasAdvanced.Load()
+		return f.mustProveLiveness
 	}
-	hasOtherSegment := current.endMSN != f.firstEnd.endMSN || current.newestOffset != f.firstEnd.newestOffset
-	f.mustProveLiveness = !hasOtherSegment || current.hasEndList && f.firstEnd.hasEndList
-	return f.mustProveLiveness
+	first := f.firstEnd
+	if current.endMSN == first.endMSN && current.newestOffset == first.newestOffset || current.hasEndList && first.hasEndList {
+		f.mustProveLiveness = !shared.wasRunning.Load()
+		return f.mustProveLiveness
+	}
+	if hadPaused := first.hasEndList || current.fetchedAt.Sub(first.fetchedAt) > getRequestTimeout(media); hadPaused && current.endMSN > first.endMSN {
+		f.cursor.nextMSN = first.endMSN
+	} else if !hadPaused && current.endMSN >= first.endMSN && current.newestOffset >= first.newestOffset {
+		shared.wasRunning.Store(true)
+	}
+	shared.hasAdvanced.Store(true)
+	f.mustProveLiveness = false
+	return false
 }

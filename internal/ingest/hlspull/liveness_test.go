@@ -34,3 +34,31 @@ func TestKnownStreamIsRelayedOnlyFromALiveSource(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownStreamOmitsTheOldSegmentsOfAnAppendedPlaylist(t *testing.T) {
+	uploads := recordPullWithOptions(t, "/a.m3u8", Options{IsKnownStream: true}, 13*time.Second, func(request *http.Request, elapsed time.Duration) string {
+		return restartingOrigin{startedAt: -10 * time.Second}.getBody(request, max(0, elapsed-10*time.Second))
+	}).uploads
+	if len(uploads) == 0 || !strings.HasSuffix(uploads[0].path, "/10.ts") {
+		t.Errorf("expected a segment after the old segment 9 first, got %v", uploads)
+	}
+}
+
+func TestLiveVariantReleasesTheOtherRenditionsOfAKnownStream(t *testing.T) {
+	for _, appearedAt := range []time.Duration{0, 2 * time.Second} { // The playlist slow.m3u8 is constant from then.
+		uploads := recordPullWithOptions(t, "/master.m3u8", Options{IsKnownStream: true}, 3*time.Second, func(request *http.Request, elapsed time.Duration) string {
+			switch {
+			case request.URL.Path == "/master.m3u8":
+				return "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\na.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\nslow.m3u8\n"
+			case request.URL.Path != "/slow.m3u8":
+				return restartingOrigin{startedAt: -10 * time.Second}.getBody(request, elapsed)
+			case elapsed < appearedAt:
+				return ""
+			}
+			return formatLivePlaylist("slow", 0)
+		}).uploads
+		if len(selectUploads(uploads, "segment /slow100.ts")) != 1 {
+			t.Errorf("appearedAt %s: expected one upload of slow100.ts, got %v", appearedAt, uploads)
+		}
+	}
+}

@@ -73,6 +73,7 @@ type puller struct {
 	client  *guard
 	// needsJoin has capacity 1. A follower sends to it when its URL or the multivariant playlist may be outdated.
 	needsJoin chan struct{}
+	liveness  sourceLiveness
 
 	// Only Run uses these fields. followers is keyed by local path.
 	followers map[string]*follower

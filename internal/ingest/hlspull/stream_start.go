@@ -59,7 +59,7 @@ func (f *follower) awaitsRestart(ctx context.Context, media *playlist.Media, fet
 		f.firstText, f.restartDeadline = fetched.body, time.Now().Add(getRequestTimeout(media))
 	}
 	if restartMSN, isListed := findLastDiscontinuity(entries); isListed && f.start.hasRestart.Load() {
-		f.cursor.nextMSN = restartMSN
+		f.cursor.nextMSN = max(f.cursor.nextMSN, restartMSN)
 	} else if f.start.hasRestart.Load() && !media.EndList && bytes.Equal(fetched.body, f.firstText) && time.Now().Before(f.restartDeadline) {
 		return true
 	}

@@ -34,6 +34,7 @@ func (s *stream) end(ctx context.Context) error {
 			return &refusal{status: http.StatusConflict, error: fmt.Errorf("this publisher has not published stream %s, and the origins do not hold it", s.name)}
 		}
 	}
+	replicator.IgnorePause(s.name) // Any publisher may end a stream that has stalled.
 	s.update(s.timeline.RequestEnd)
 	if waitUntil(ctx, func() (isPublished bool) {
 		s.update(func(now time.Time) { isPublished = s.timeline.IsEndPublished(now) })

@@ -18,6 +18,8 @@ func (o *memoryOrigins) WatchOrigins(stream string) spool.OriginState {
 	return state
 }
 
+func (o *memoryOrigins) IgnorePause(string) {}
+
 func TestStreamIsEndedWithoutASpool(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		replaced, f := newFixture(t, Options{}, nil), newFixture(t, Options{}, nil)

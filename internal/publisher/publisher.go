@@ -34,6 +34,7 @@ const (
 type replicator interface {
 	Claim(stream string) (spool.Grant, bool)
 	WatchOrigins(stream string) spool.OriginState
+	IgnorePause(stream string)
 	ObserveSupply(stream, rendition string, duration time.Duration, audioVideoRenditions []string)
 	ObservePartSupply(stream string, target time.Duration)
 	BeginPresence(stream string) (endPresence func())

@@ -243,6 +243,13 @@ func (c *Client) ObserveSupply(streamName, rendition string, duration time.Durat
 	c.ensureStream(streamName).writer.ObserveSupply(rendition, duration, slices.Clone(audioVideoRenditions), time.Now())
 }
 
+// IgnorePause calls writer.Writer.IgnorePause for a stream.
+func (c *Client) IgnorePause(streamName string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.ensureStream(streamName).writer.IgnorePause(time.Now())
+}
+
 // Changed returns a channel that closes when a grant is received or lost, or its minimums rise.
 func (c *Client) Changed() <-chan struct{} { return c.changed.Changed() }
 

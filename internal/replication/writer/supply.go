@@ -29,7 +29,13 @@ type supply struct {
 	supplyCount uint64
 	// longestDurations holds the longest supplied segment of each audio and video rendition.
 	longestDurations map[string]time.Duration
+	// pauseIgnoredUntil is set by IgnorePause.
+	pauseIgnoredUntil time.Time
 }
+
+// IgnorePause lets the claims of the next ForcedClaimDuration replace a silent writer although this publisher's encoder is
+// silent too. Otherwise they wait, in case the common source resumes.
+func (w *Writer) IgnorePause(now time.Time) { w.pauseIgnoredUntil = now.Add(ForcedClaimDuration) }
 
 // ObserveSupply records a complete segment from the encoder. required names its audio and video renditions.
 // duration is zero for a filler.
@@ -97,6 +103,9 @@ func (w *Writer) extrapolateMSN(now time.Time) (msn uint64) {
 // A failing encoder rules out the origins' links as the cause, and a stopped rendition is worse than a past deficit.
 func (w *Writer) getDeficit(writerEncoder lease.Condition, now time.Time) lease.Deficit {
 	deficit := w.encoder.GetDeficit(now)
+	if now.Before(w.pauseIgnoredUntil) {
+		deficit.Overdue = 0
+	}
 	switch {
 	case !writerEncoder.IsBehind() && now.Before(w.slowLinkUntil):
 		deficit.IsBehind = true

@@ -126,6 +126,8 @@ type history struct {
 	// run is nil until assignRun. hasChangedRun is true if the history began in an earlier run.
 	run           *run
 	hasChangedRun bool
+	// isReassigned is true if startRun has taken it for the first sign of the next run.
+	isReassigned bool
 	// anchor is the last entry that was appended in run, or nil.
 	anchor *Anchor
 }
@@ -137,6 +139,8 @@ type restart struct {
 	run        *run
 	// endTime is the media time in run, or 0 if the history had none.
 	endTime time.Duration
+	// wasReassigned is true if the history was in run only by isReassigned, and appended nothing.
+	wasReassigned bool
 }
 
 func (h *history) getLastEntry() *entry  { return h.entries[len(h.entries)-1] }

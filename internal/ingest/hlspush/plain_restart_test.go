@@ -227,3 +227,18 @@ func TestLongSegmentsOfAnEarlierBroadcastDoNotDelayTheEnd(t *testing.T) {
 		t.Errorf("expected the end 4 s after rendition b has stopped, but the target duration is %s", f.adapter.getTargetDuration())
 	}
 }
+
+func TestVariantWithoutMediaSinceAPublisherRestartJoinsTheNextRun(t *testing.T) {
+	f := newFixture(t)
+	first := f.startEncoder("x", 0, "a", "b")
+	first.run(9)
+	f.advance(time.Second)
+	f.restartPublisher()
+	first.putPlaylist("a", 9)
+	f.advance(time.Second)
+	first.putBoth("a", 10)
+	first.putPlaylist("b", 10)
+	f.startEncoder("y", 0, "a", "b").run(4)
+	f.expect(formatBodies("x", 0, 9)+" | xa10 | "+formatBodies("y", 0, 4), "a")
+	f.expect(formatBodies("x", 0, 9)+" | gap | "+formatBodies("y", 0, 4), "b")
+}

@@ -51,7 +51,7 @@ func (a *Adapter) assignRun(owner *source, started *history) {
 		a.startRun(started, len(started.entries) > 1)
 		a.dateFirstRun(owner, started)
 		started.process.dateRun(started.run)
-	case started.restart != nil && started.restart.run == a.newestRun && !a.isStandby(owner.path):
+	case started.restart != nil && started.restart.run == a.newestRun && !a.isStandby(owner.path) && !started.refutesReassignment():
 		previous := a.newestRun
 		previous.restartTime = started.restart.endTime
 		a.startRun(started, false)
@@ -61,6 +61,12 @@ func (a *Adapter) assignRun(owner *source, started *history) {
 	default:
 		started.run = a.newestRun
 	}
+}
+
+// refutesReassignment reports whether h, which follows a restart, began too soon after the run of its predecessor to be
+// from a later process. The predecessor then belonged to the run before.
+func (h *history) refutesReassignment() bool {
+	return h.restart.wasReassigned && h.firstListing.getArrivalTime().Sub(h.restart.run.arrivedAt) < h.entries[0].duration*3/4
 }
 
 // startRun starts a run with first, and with the histories that began at about the same time or after the previous run's last listing.
@@ -78,7 +84,7 @@ func (a *Adapter) startRun(first *history, isResumed bool) {
 		other := owner.getHistory()
 		isUnanchored := other != nil && other.run != nil && other.anchor == nil
 		if isUnanchored && other.hasJoinedLate() && cutoff.Sub(other.startedAt) <= settleDelay {
-			other.run = a.newestRun
+			other.run, other.isReassigned = a.newestRun, true
 		}
 	}
 }

@@ -217,6 +217,7 @@ func (s *source) startHistory(newest *listing) *history {
 	started := s.newHistory(listings...)
 	if previous := s.getHistory(); previous != nil {
 		started.restart = &restart{lastNumber: previous.getLastNumber(), lastOrder: previous.lastOrder, run: previous.run}
+		started.restart.wasReassigned = previous.isReassigned && previous.anchor == nil
 		if previous.anchor != nil {
 			started.restart.endTime = previous.getStart(previous.getLastNumber() + 1)
 		}

@@ -42,6 +42,7 @@ func (s *stream) end(ctx context.Context) error {
 	}) {
 		return nil
 	}
+	s.update(func(time.Time) { s.timeline.CancelEnd() }) // A takeover must not apply a request that has failed.
 	status := replicator.Status()[s.name]
 	if status.Role == spool.RoleActive {
 		return &refusal{status: http.StatusServiceUnavailable, error: fmt.Errorf("no origin has confirmed the end of stream %s; it ends when one does, unless a standby has taken over", s.name)}
@@ -54,6 +55,7 @@ func (s *stream) takeOver(ctx context.Context) error {
 	isSupplied := false
 	s.update(func(now time.Time) {
 		if isSupplied = s.timeline.IsSupplied(now); isSupplied {
+			s.timeline.CancelEnd()
 			s.timeline.RestartBroadcast(now)
 		}
 	})

@@ -82,6 +82,9 @@ func (s *Sequencer) SetEncoderEnded(hasEnded bool, now time.Time) {
 // RequestEnd ends the stream, as its operator, at the next Seal within EndTimeout.
 func (s *Sequencer) RequestEnd(now time.Time) { s.endRequestedAt = now }
 
+// CancelEnd withdraws a RequestEnd that still waits for the epoch.
+func (s *Sequencer) CancelEnd() { s.endRequestedAt = time.Time{} }
+
 // RestartBroadcast exempts the newest run from every end before now.
 func (s *Sequencer) RestartBroadcast(now time.Time) {
 	if s.newestRun != nil {

@@ -52,6 +52,8 @@ type Adapter struct {
 	// multivariant caches the result of getMultivariant, and isMultivariantUploaded tells where it came from.
 	multivariant           *segment.Multivariant
 	isMultivariantUploaded bool
+	// synthesisedSources are the sources of a synthesised multivariant.
+	synthesisedSources []*source
 
 	// newestRun is nil before the first listing, whose time is firstListedAt.
 	newestRun     *run
@@ -313,13 +315,17 @@ func (a *Adapter) listSources() []*source {
 func (a *Adapter) getTargetDuration() time.Duration {
 	targetDuration := time.Second
 	for _, owner := range a.sources {
-		current := owner.getHistory()
-		isFromEarlierRun := current != nil && current.run != nil && current.run != a.newestRun && a.listedAt.Sub(owner.listedAt) > 3*owner.targetDuration
-		if owner.hasPaired && !isFromEarlierRun {
+		if owner.hasPaired && !a.isFromEarlierRun(owner) {
 			targetDuration = max(targetDuration, owner.targetDuration)
 		}
 	}
 	return targetDuration
+}
+
+// isFromEarlierRun reports whether owner belongs to an earlier run, and has been silent for three target durations while another source went on.
+func (a *Adapter) isFromEarlierRun(owner *source) bool {
+	current := owner.getHistory()
+	return current != nil && current.run != nil && current.run != a.newestRun && a.listedAt.Sub(owner.listedAt) > 3*owner.targetDuration
 }
 
 // getReorderTimeout returns how long an upload may trail one that the encoder produced after it.

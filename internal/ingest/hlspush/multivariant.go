@@ -138,11 +138,17 @@ func (a *Adapter) getMultivariant(now time.Time) *segment.Multivariant {
 		return a.adopted
 	}
 	uploaded := a.getApplicableMultivariant(now)
-	if a.multivariant != nil && (uploaded != nil) == a.isMultivariantUploaded {
+	var sources []*source
+	if uploaded == nil {
+		sources = slices.DeleteFunc(a.listSources(), func(current *source) bool {
+			return !current.hasPaired || a.names[current.path] == "" || a.isFromEarlierRun(current) && !current.hasReady()
+		})
+	}
+	if a.multivariant != nil && (uploaded != nil) == a.isMultivariantUploaded && slices.Equal(sources, a.synthesisedSources) {
 		return a.multivariant
 	}
-	if a.isMultivariantUploaded = uploaded != nil; uploaded == nil {
-		a.multivariant = a.synthesiseMultivariant()
+	if a.isMultivariantUploaded, a.synthesisedSources = uploaded != nil, sources; uploaded == nil {
+		a.multivariant = a.synthesiseMultivariant(sources)
 		return a.multivariant
 	}
 	a.assignNames(now)
@@ -152,9 +158,8 @@ func (a *Adapter) getMultivariant(now time.Time) *segment.Multivariant {
 
 // synthesiseMultivariant lists each source as a variant with its measured peak
 // bitrate, except that WebVTT sources form a subtitle group.
-func (a *Adapter) synthesiseMultivariant() *segment.Multivariant {
+func (a *Adapter) synthesiseMultivariant(sources []*source) *segment.Multivariant {
 	var subtitles, variants []segment.MultivariantEntry
-	sources := slices.DeleteFunc(a.listSources(), func(current *source) bool { return !current.hasPaired || a.names[current.path] == "" })
 	hasMedia := slices.ContainsFunc(sources, func(current *source) bool { return !current.isSubtitles })
 	for _, current := range sources {
 		name := a.names[current.path]

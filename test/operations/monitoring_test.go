@@ -75,7 +75,7 @@ func TestPrometheusAnswersEveryPanelAndKnowsEveryAlertMetric(t *testing.T) {
 	alerts := readRepositoryFile(t, "deploy/monitoring/alerts.yml")
 	for name, content := range map[string]string{
 		"alerts.yml":     alerts,
-		"prometheus.yml": strings.Replace(readRepositoryFile(t, "deploy/monitoring/prometheus.yml"), "5s", "500ms", 1),
+		"prometheus.yml": strings.NewReplacer("5s", "500ms", "127.0.0.1:8439", strings.TrimPrefix(b.publisher.URL, "http://")).Replace(readRepositoryFile(t, "deploy/monitoring/prometheus.yml")),
 		"targets.json":   mustRunCommand(t, "topology", "--config", b.ConfigPath, "--prometheus"),
 	} {
 		testutil.Must(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o644))
@@ -89,7 +89,7 @@ func TestPrometheusAnswersEveryPanelAndKnowsEveryAlertMetric(t *testing.T) {
 		Panels []struct{ Targets []struct{ Expr string } }
 	}
 	testutil.Must(t, json.Unmarshal([]byte(readRepositoryFile(t, "deploy/monitoring/dashboard.json")), &dashboard))
-	queries := regexp.MustCompile(`segrelay_\w+`).FindAllString(alerts, -1)
+	queries := append(regexp.MustCompile(`segrelay_\w+`).FindAllString(alerts, -1), `segrelay_certificate_expiry_timestamp_seconds{job="segrelay-publisher"}`)
 	for _, panel := range dashboard.Panels {
 		queries = append(queries, strings.ReplaceAll(panel.Targets[0].Expr, "$__rate_interval", "1m"))
 	}

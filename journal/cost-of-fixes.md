@@ -20,4 +20,4 @@ That takeover waits for the paused origin, and the worst delay was 2.3 s against
 
 **Long tests** ran once at e035a92 or shortly after, on five cores beside other work. Those of `test/ingest` and `test/operations` passed, and `test/parts` showed [N217](n217-survey-awaits-the-peer.md).
 `test/durability` had one refused join. `test/routing` and `test/faults` were stopped early, and each had three failures, of delay limits, refusals or failovers; `TestManyColdStreamsRunBesideTheMainStream` fails on those cores at ea79850 too.
-In one of its two runs on later commits, viewers of the starved publisher's streams got a segment twice or missed one. That was not traced.
+In one of its two runs on later commits, viewers of the starved publisher's streams got a segment twice or missed one. That was traced later, as [N306](n306-delayed-first-segment-misaligns-variants.md).

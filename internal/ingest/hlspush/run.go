@@ -120,7 +120,7 @@ func (a *Adapter) identifyHistory(owner *source, current *history, now time.Time
 	isNewProcess := current.restart == nil && (len(current.firstListing.entries) == 1 || isNewPlaylist && current.listsRunStart()) ||
 		current.restart != nil && current.process.first == current
 	isLateInNewestRun := current.run == a.newestRun && current.hasJoinedLate()
-	if !isNewProcess || !isLateInNewestRun || owner.isSubtitles {
+	if !isNewProcess || !isLateInNewestRun || owner.isSubtitles || a.completesFirstRound(owner, current) {
 		return true
 	}
 	hasStopped := a.hasRunStopped(owner, now)
@@ -138,6 +138,17 @@ func (a *Adapter) identifyHistory(owner *source, current *history, now time.Time
 		a.startRun(current, false) // The encoder restarted with other playlist names than the newest run's.
 	}
 	return true
+}
+
+// completesFirstRound reports whether current is the first history of a rendition that the newest run has declared, and no source of that
+// run is over one segment ahead. Their silence then shows only that the encoder waits for this upload, and not that it has restarted.
+func (a *Adapter) completesFirstRound(owner *source, current *history) bool {
+	others := a.listAnchoredSources(a.newestRun)
+	isAlignable := current.startedAt.Sub(a.newestRun.startedAt) < maxArrivalError // See findSiblingStart.
+	return current.restart == nil && isAlignable && len(others) > 0 && !slices.ContainsFunc(others, func(other *source) bool {
+		sibling := other.getHistory()
+		return other.isEnded() || !sibling.process.multivariant.lists(owner.path) || !sibling.listsRunStart() || sibling.getLastNumber() > current.getLastNumber()+1
+	})
 }
 
 // awaitsEarlierBacklog reports whether current began late in a backlog, of which another source has yet to append older segments.

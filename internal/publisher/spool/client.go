@@ -106,6 +106,10 @@ type Client struct {
 	// presences holds those whose requests have not been cancelled.
 	presences map[*presence]struct{}
 	ledger    *budget.Ledger
+	// encoderStreamsBeforeOutage holds the originLink.otherEncoderStreams of the last origin that answered, from then until
+	// reconnectTimeout after reconnectedAt, when one answered again.
+	encoderStreamsBeforeOutage []string
+	reconnectedAt              time.Time
 	// reservedAt holds the time of the last ReserveBytes, by stream and rendition.
 	reservedAt map[[2]string]time.Time
 }

@@ -7,6 +7,9 @@ import (
 	"github.com/segrelay/segrelay/internal/replication/writer"
 )
 
+// reconnectTimeout covers the time that another publisher needs to report again after an outage of all origins or of a shared link.
+const reconnectTimeout = reportTimeout + 2*reportInterval
+
 // OriginState is the result of Client.WatchOrigins.
 type OriginState = writer.OriginState
 
@@ -15,7 +18,7 @@ func (c *Client) WatchOrigins(streamName string) OriginState {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	state := c.ensureStream(streamName).writer.WatchOrigins(time.Now())
-	state.HasOtherEncoder = slices.ContainsFunc(c.origins, func(origin *originLink) bool {
+	state.HasOtherEncoder = slices.Contains(c.encoderStreamsBeforeOutage, streamName) || slices.ContainsFunc(c.origins, func(origin *originLink) bool {
 		return slices.Contains(origin.otherEncoderStreams, streamName)
 	})
 	answerCount, lostCount := 0, 0
@@ -29,4 +32,19 @@ func (c *Client) WatchOrigins(streamName string) OriginState {
 	}
 	state.IsWriterLost = answerCount > 0 && lostCount == answerCount
 	return state
+}
+
+// updateOtherEncoders applies the result of a report to origin, before its status changes. An outage is no evidence that
+// another publisher's encoder has stopped. The caller holds c.mu.
+func (c *Client) updateOtherEncoders(origin *originLink, streamNames []string, isAnswered bool) {
+	isOtherReachable := slices.ContainsFunc(c.origins, func(other *originLink) bool { return other != origin && other.status.Reachable })
+	switch {
+	case !isAnswered && !isOtherReachable:
+		c.encoderStreamsBeforeOutage = slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.encoderStreamsBeforeOutage, origin.otherEncoderStreams))))
+	case isAnswered && !isOtherReachable && !origin.status.Reachable:
+		c.reconnectedAt = time.Now()
+	case isAnswered && time.Since(c.reconnectedAt) >= reconnectTimeout:
+		c.encoderStreamsBeforeOutage = nil
+	}
+	origin.otherEncoderStreams = streamNames
 }

@@ -206,7 +206,7 @@ func (c *Client) sendReports(origin *originLink) {
 			origin.reservations, origin.redundantSources, origin.openStreams = nil, nil, nil
 		}
 		c.refreshLedger()
-		origin.otherEncoderStreams = response.OtherEncoderStreams
+		c.updateOtherEncoders(origin, response.OtherEncoderStreams, err == nil)
 		previous := origin.status
 		origin.status.Reachable, origin.status.LastError = err == nil, ""
 		if err != nil {

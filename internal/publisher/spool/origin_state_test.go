@@ -1,0 +1,32 @@
+package spool
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestOtherEncoderOutlastsAnOutageOfTheOrigins(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		origin := &originLink{}
+		origin.ctx, origin.cancel = context.WithCancel(t.Context())
+		origin.cancel() // The client starts no request.
+		client := &Client{origins: []*originLink{origin}, streams: map[string]*stream{}}
+		for index, step := range []struct {
+			delay                time.Duration
+			streamNames          []string
+			isAnswered, expected bool
+		}{
+			{0, []string{"final"}, true, true}, {time.Second, nil, false, true}, {time.Minute, nil, false, true},
+			{time.Second, nil, true, true}, {time.Second, nil, true, true}, {reconnectTimeout, nil, true, false}, {time.Second, nil, false, false},
+		} {
+			time.Sleep(step.delay)
+			client.updateOtherEncoders(origin, step.streamNames, step.isAnswered)
+			origin.status.Reachable = step.isAnswered
+			if actual := client.WatchOrigins("final").HasOtherEncoder; actual != step.expected {
+				t.Errorf("report %d: expected HasOtherEncoder %t, got %t", index, step.expected, actual)
+			}
+		}
+	})
+}

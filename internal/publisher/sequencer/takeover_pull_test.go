@@ -1,0 +1,20 @@
+package sequencer
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/testutil"
+)
+
+func TestTakeoverDoesNotRepeatTheFirstSegmentsOfAPull(t *testing.T) {
+	f := newFixture(t)
+	f.run = f.StartRun(true, f.now)
+	for index := range 3 {
+		media := Media{Run: f.run, Rendition: "a", Start: time.Duration(index) * time.Second, Duration: time.Second, Body: fmt.Append(nil, index), IngestedAt: f.now}
+		testutil.Must(t, f.Append(media, f.now))
+	}
+	f.offerTakeover(200 * time.Millisecond) // The writer has published segment 2.
+	f.expectSealed("| 10.0=2", "")
+}

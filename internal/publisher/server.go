@@ -162,10 +162,15 @@ func (s *Server) openPublisher(options Options, cluster *config.Cluster) (err er
 	registry.MustRegister(s.newExpiryCollector())
 	s.startCluster = cluster
 	problems := newProblemLog(options.Logger)
+	var outages originOutages
+	var origins atomic.Pointer[spool.Client] // The first report may precede the return of spool.Open.
 	buildReport := func() protocol.Report {
 		report := problems.buildReport()
 		report.PublisherSettings = s.describeSettings()
 		report.RestartKeys = append(report.RestartKeys, problems.listRestartKeys()...)
+		if opened := origins.Load(); opened != nil {
+			report.UnreachableOrigins = outages.listUnreachable(opened.Origins(), time.Now())
+		}
 		return report
 	}
 	s.origins, err = spool.Open(spool.Options{
@@ -176,6 +181,7 @@ func (s *Server) openPublisher(options Options, cluster *config.Cluster) (err er
 	if err != nil {
 		return err
 	}
+	origins.Store(s.origins)
 	s.originAddresses = peeraddress.NewTracker(cluster, s.bundle.ClientTLS, func(applied *config.Cluster) { s.origins.SetOrigins(s.listOrigins(applied)) })
 	if s.publisher, err = newPublisher(options, cluster, s.origins, problems, registry); err != nil {
 		s.origins.Close()

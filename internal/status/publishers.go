@@ -49,6 +49,11 @@ func (t *Tree) listPublisherProblems(expectedDigest string) (problems []Problem)
 		if digest := publishers[name].ConfigDigest; digest != "" && digest != expectedDigest {
 			conditions = append(conditions, condition{HealthWarning, textClusterFileDiffers})
 		}
+		for _, node := range t.Nodes {
+			if node.Reporting && slices.Contains(publishers[name].UnreachableOrigins, node.Name) {
+				conditions = append(conditions, condition{HealthCritical, "cannot reach " + node.Name + ", so its streams depend on the other origin"})
+			}
+		}
 		for _, found := range conditions {
 			problems = append(problems, Problem{Severity: found.severity, Message: name + ": " + found.text})
 		}

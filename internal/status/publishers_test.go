@@ -16,6 +16,7 @@ func TestEachFaultOfAPublishersFilesIsOneProblem(t *testing.T) {
 		"critical publisher a: credential generations differ":   {Generations: "1,2", CertificateExpiry: nextYear},
 		"warning publisher a: cluster file differs":             {Generations: "1", CertificateExpiry: nextYear, ConfigDigest: "old"},
 		"critical publisher a: a certificate has expired":       {Generations: "1", CertificateExpiry: time.Now().Add(-time.Hour)},
+		"critical publisher a: cannot reach origin-2":           {Generations: "1", CertificateExpiry: nextYear, UnreachableOrigins: []string{"origin-2"}},
 		"warning publisher a: a certificate expires within":     {Generations: "1", CertificateExpiry: time.Now().AddDate(0, 0, 2)},
 	} {
 		tree := buildEditedTree(func(_ *config.Cluster, reports map[string]*Report) {

@@ -12,4 +12,6 @@ type PublisherSettings struct {
 	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
 	// Generations is credentials.Bundle.Generations.
 	Generations string `json:"generations,omitempty"`
+	// UnreachableOrigins names the origins that have not answered the publisher for several seconds.
+	UnreachableOrigins []string `json:"unreachable_origins,omitempty"`
 }

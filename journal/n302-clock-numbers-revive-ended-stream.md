@@ -13,6 +13,7 @@ the predicted numbers and no discontinuity, the encoder counts as the same one.
 
 **Cost.** With 1 s segments, an encoder that restarted early in such an outage sends the same playlists. Its media is discarded and reported until it restarts again or `stream takeover` is run.
 
-**Limit.** After a longer outage, or a second restart of the publisher before any upload, the stream starts again. No playlist tells the two encoders apart, and to discard the next broadcast would be worse.
+**Still open.** After a longer outage, or a second restart of the publisher before any upload, the stream starts again. No playlist tells the two encoders apart, and to discard the next broadcast would be worse.
 
 **Test.** `TestOperatorsEndAppliesToAnEncoderWithClockNumbersAfterAnOutage` in `internal/ingest/hlspush`. The tester's reproduction passes for the writer and the standby.
+`TestEndedEncoderWithClockNumbersStaysEndedAfterALongOutage` is an expected failure.

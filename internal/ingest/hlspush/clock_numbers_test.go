@@ -1,8 +1,11 @@
 package hlspush
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 func TestOperatorsEndAppliesToAnEncoderWithClockNumbersAfterAnOutage(t *testing.T) {
@@ -34,4 +37,21 @@ func TestOperatorsEndAppliesToAnEncoderWithClockNumbersAfterAnOutage(t *testing.
 			t.Errorf("%s: expected segments after the end: %t, got %s", name, test.nextAge > 0, f.describe("a"))
 		}
 	}
+}
+
+func TestEndedEncoderWithClockNumbersStaysEndedAfterALongOutage(t *testing.T) {
+	const outageSeconds = 3600
+	f := newFixture(t)
+	e := f.startEncoder("x", maxCountedNumber, "a")
+	e.run(8)
+	f.timeline.RequestEnd(f.now)
+	e.run(3)
+	endedCount := len(f.published["a"])
+	e.next, f.now = e.next+outageSeconds, f.now.Add(outageSeconds*time.Second)
+	f.restartPublisher()
+	var violation error
+	if e.run(4); len(f.published["a"]) > endedCount {
+		violation = fmt.Errorf("expected no segment after the end, got %s", f.describe("a"))
+	}
+	testutil.ExpectFailure(t, "N302", violation)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/wakeup"
 )
 
 // An origin keeps serving the last playlist of a broadcast that is over. Its segments would look new to a publisher that has
@@ -50,6 +51,7 @@ func (f *follower) awaitsProgress(media *playlist.Media) bool {
 		shared.wasRunning.Store(true)
 	}
 	shared.hasAdvanced.Store(true)
+	wakeup.Send(f.puller.needsJoin) // The next broadcast may have another ladder.
 	f.mustProveLiveness = false
 	return false
 }

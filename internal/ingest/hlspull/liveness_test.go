@@ -2,6 +2,7 @@ package hlspull
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -60,5 +61,22 @@ func TestLiveVariantReleasesTheOtherRenditionsOfAKnownStream(t *testing.T) {
 		if len(selectUploads(uploads, "segment /slow100.ts")) != 1 {
 			t.Errorf("appearedAt %s: expected one upload of slow100.ts, got %v", appearedAt, uploads)
 		}
+	}
+}
+
+func TestKnownStreamGetsTheLadderOfItsNextBroadcast(t *testing.T) {
+	const startedAt, firstSegmentAt = 10500 * time.Millisecond, 11500 * time.Millisecond
+	uploads := recordPullWithOptions(t, "/master.m3u8", Options{IsKnownStream: true}, 16*time.Second, func(request *http.Request, elapsed time.Duration) string {
+		if request.URL.Path != "/master.m3u8" {
+			return restartingOrigin{startedAt: -10 * time.Second}.getBody(request, max(0, elapsed-startedAt))
+		}
+		text := "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\na.m3u8\n"
+		if elapsed >= firstSegmentAt {
+			text += "#EXT-X-STREAM-INF:BANDWIDTH=2\nadded.m3u8\n"
+		}
+		return text
+	}).uploads
+	if !slices.ContainsFunc(uploads, func(recorded timedUpload) bool { return strings.Contains(recorded.path, "added") }) {
+		t.Errorf("expected an upload of the added variant, got %v", uploads)
 	}
 }

@@ -3,6 +3,7 @@ package delivery
 import (
 	"encoding/json"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
@@ -18,6 +19,9 @@ const (
 	// steering response, and its buffer does not outlast steeringTTL. partSteeringQuery marks its requests.
 	partSteeringTTL   = 0.1
 	partSteeringQuery = "?" + latencyParameter + "=" + string(config.LatencyLow)
+	// shakaParameter marks the steering requests of Shaka Player after its first, which alone names no pathway. The
+	// session's own mark does not survive a restart of its edge.
+	shakaParameter = "segrelay-shaka"
 	// steeringHoldTime is how long an edge holds a steering request while the player's edge is
 	// healthy. Holding makes the requests rare and the reaction to a failure quick.
 	steeringHoldTime = 1250 * time.Millisecond
@@ -49,6 +53,8 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 	if !hasPathway {
 		h.setIsNotShaka(token, false)
 	}
+	_, isShaka := findQueryValue(request.Query, shakaParameter)
+	isShaka = (isShaka || !hasPathway) && isBrowserScript(request)
 	current := parsePathway(pathwayID)
 	playsFromHere := isHome != current.isBackup
 	changed := h.prober.changed.Changed()
@@ -97,8 +103,8 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 	manifest := steeringManifest{Version: 1, TTL: steeringTTL}
 	prefersBackup := isHome != (prefersSelf || isReturning)
 	// Shaka Player avoids a host for 60 s after an error, and uses any other listed pathway instead, even a failed one. If none is
-	// left, it returns to the home pathway.
-	listsOnlySelf := isHome && prefersSelf && isBrowserScript(request) && (hasOtherExited || hasCurrentReports && h.isEdgeDown(otherID))
+	// left, it returns to the home pathway. Other players need the other edge, in case it returns before their next request.
+	listsOnlySelf := isHome && prefersSelf && isShaka && (hasOtherExited || hasCurrentReports && h.isEdgeDown(otherID))
 	for _, listed := range listPathways(current, prefersBackup, exists && isBrowserScript(request), now.Sub(claims.issuedAt)) {
 		edge := other
 		if listed.isBackup != isHome {
@@ -119,7 +125,11 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 			manifest.TTL = singleEdgeTTL
 		}
 	}
-	manifest.ReloadURI = formatSessionURL(nextServer, stream, token) + steeringName + formatLatencyQuery(request)
+	reloadQuery := formatLatencyQuery(request)
+	if isShaka {
+		reloadQuery = "?" + strings.TrimLeft(reloadQuery+"&"+shakaParameter+"=1", "?&")
+	}
+	manifest.ReloadURI = formatSessionURL(nextServer, stream, token) + steeringName + reloadQuery
 	if hasShortTTL && !prefersSelf {
 		manifest.TTL = partSteeringTTL
 	}

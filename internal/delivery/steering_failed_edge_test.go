@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/segrelay/segrelay/internal/routing"
@@ -16,7 +17,10 @@ func TestSteeringOfAScriptListsNoFailedBackup(t *testing.T) {
 	f.source.hasTimelyStream, f.now = true, f.now.Add(routing.ExchangeInterval)
 	f.reportOtherEdges(routing.Load{})
 	for current, expected := range map[string]string{backupPathway: `["home","home-1"]`, homePathway: `["home"]`} {
-		requireContains(t, f.start(path+current, uncompressedScriptRequest).finish(200), `"PATHWAY-PRIORITY":`+expected)
+		requireContains(t, f.start(path+current+"&"+shakaParameter+"=1", uncompressedScriptRequest).finish(200), `"PATHWAY-PRIORITY":`+expected, shakaParameter)
 	}
+	requireContains(t, f.start(strings.TrimSuffix(path, "?_HLS_pathway="), uncompressedScriptRequest).finish(200), `"PATHWAY-PRIORITY":["home"]`, steeringName+"?"+shakaParameter+"=1")
+	// hls.js has no pathway left if the backup returns and the home edge fails before its next request.
+	requireContains(t, f.start(path+"home-1", uncompressedScriptRequest).finish(200), `"PATHWAY-PRIORITY":["home-1","backup","backup-2"]`)
 	requireContains(t, f.get(path+homePathway, 200), `"PATHWAY-PRIORITY":["home","backup"]`)
 }

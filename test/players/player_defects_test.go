@@ -82,9 +82,37 @@ func TestVideoJSKeepsItsLanguageWhenItsEdgeCrashes(t *testing.T) {
 	time.Sleep(steadyDuration)
 	testutil.ExpectIntermittentFailure(t, "N164", checkLanguage(viewers[0]))
 	testutil.WaitUntil(t, startTimeout, func() error { return checkLanguage(viewers[1]) })
-	waitUntilPlaying(t, viewers)
-	for _, observed := range viewers { // At its new edge, video.js appends parts over those that it is playing.
+	for _, observed := range viewers {
+		violation := waitForPlaybackOrAudioStop(t, observed)
+		if testutil.ExpectIntermittentFailure(t, "N320", violation); violation != nil {
+			continue
+		}
+		// At its new edge, video.js appends parts over those that it is playing.
 		testutil.ExpectIntermittentFailure(t, "N244", observed.checkPlayback(faultTime, time.Now(), maxSteadyFreeze))
 		requirePlayback(t, observed, faultTime, maxOverwriteFreeze)
 	}
+}
+
+// waitForPlaybackOrAudioStop is waitUntilPlaying for one player of parts, but returns an error
+// if the player stays frozen for steadyDuration while it reloads only its video playlist.
+func waitForPlaybackOrAudioStop(t *testing.T, observed viewer) (violation error) {
+	t.Helper()
+	countAudioReloads := func() int {
+		return observed.countRequests("/parts.m3u8") - observed.countRequests("/video/parts.m3u8")
+	}
+	audioReloadCount, videoReloadCount, audioReloadTime := 0, 0, time.Now()
+	testutil.WaitUntil(t, startTimeout, func() error {
+		now, videoCount := time.Now(), observed.countRequests("/video/parts.m3u8")
+		if count := countAudioReloads(); count != audioReloadCount {
+			audioReloadCount, videoReloadCount, audioReloadTime = count, videoCount, now
+		}
+		from := now.Add(-steadyDuration)
+		err := observed.checkPlayback(from, now, maxSteadyFreeze)
+		if audioReloadTime.Before(from) && videoCount > videoReloadCount && observed.measurePlayback(from, now).played == 0 {
+			violation = fmt.Errorf("no reload of an audio playlist for %v: %w", now.Sub(audioReloadTime), err)
+			return nil
+		}
+		return err
+	})
+	return violation
 }

@@ -36,7 +36,8 @@ func TestVideoJSKeepsItsSubtitlesWhenItsEdgeLeaves(t *testing.T) {
 				browsertest.Evaluate[chromedp.Void](t, observed.tab, "void ("+track+".mode = 'showing')")
 				testutil.WaitUntil(t, startTimeout, func() error { return checkCue(observed) })
 			}
-			time.Sleep(steadyDuration) // The player loads the earlier subtitle segments first.
+			// The player loads the earlier subtitle segments first.
+			time.Sleep(steadyDuration)
 			injectFault(t, fault, live.home, viewers) // The cues from before the fault have ended when it returns.
 			testutil.WaitUntil(t, steadyDuration, func() error { return checkCue(viewers[1]) })
 			var violation error

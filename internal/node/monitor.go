@@ -119,6 +119,9 @@ func (m *monitor) getSample() status.Report {
 	return report
 }
 
+// publisherReconnectTimeout covers a publisher's failing request to an origin that was down, its reconnect, and its next report to the other.
+const publisherReconnectTimeout = 10 * time.Second
+
 // sampleIngest may be called only on an origin.
 func (m *monitor) sampleIngest(now time.Time) *status.Ingest {
 	origin, publishers := m.node.origin.GetStatus(), m.node.origin.ListPublisherSettings()
@@ -129,6 +132,7 @@ func (m *monitor) sampleIngest(now time.Time) *status.Ingest {
 	ingest.AddPublisherRejections(origin)
 	ingest.UnsavedSegments, ingest.DiskError = origin.UnsavedSegments, origin.DiskError
 	ingest.PublisherReloadError, ingest.Publishers = origin.PublisherReloadError, publishers
+	ingest.HasJustStarted = now.Sub(m.node.startedAt) < publisherReconnectTimeout
 	for index, stream := range ingest.Streams {
 		ingest.Streams[index].Sources, ingest.Streams[index].Deliveries = sources[stream.Name], deliveries[stream.Name]
 	}

@@ -50,7 +50,7 @@ func (t *Tree) listPublisherProblems(expectedDigest string) (problems []Problem)
 			conditions = append(conditions, condition{HealthWarning, textClusterFileDiffers})
 		}
 		for _, node := range t.Nodes {
-			if node.Reporting && slices.Contains(publishers[name].UnreachableOrigins, node.Name) {
+			if node.Reporting && node.Ingest != nil && !node.Ingest.HasJustStarted && slices.Contains(publishers[name].UnreachableOrigins, node.Name) {
 				conditions = append(conditions, condition{HealthCritical, "cannot reach " + node.Name + ", so its streams depend on the other origin"})
 			}
 		}

@@ -28,3 +28,13 @@ func TestEachFaultOfAPublishersFilesIsOneProblem(t *testing.T) {
 		}
 	}
 }
+
+func TestPublisherIsNotBlamedForAnOriginThatHasJustStarted(t *testing.T) {
+	tree := buildEditedTree(func(_ *config.Cluster, reports map[string]*Report) {
+		settings := protocol.PublisherSettings{CertificateExpiry: time.Now().AddDate(1, 0, 0), UnreachableOrigins: []string{"origin-2"}}
+		reports["origin-1"].Ingest.Publishers, reports["origin-2"].Ingest.HasJustStarted = map[string]protocol.PublisherSettings{"a": settings}, true
+	})
+	if len(tree.Problems) > 0 {
+		t.Errorf("expected no problem, got %v", tree.Problems)
+	}
+}

@@ -78,6 +78,8 @@ type Ingest struct {
 	PublisherReloadError string `json:"publisher_reload_error,omitempty"`
 	// Publishers is the result of origin.Origin.ListPublisherSettings.
 	Publishers map[string]protocol.PublisherSettings `json:"publishers,omitempty"`
+	// HasJustStarted is true while the publishers' reports may still describe the time before this origin's start.
+	HasJustStarted bool `json:"just_started,omitempty"`
 	// RejectedUploads is the number of uploads that the connected publishers have refused since they started.
 	RejectedUploads uint64 `json:"rejected_uploads"`
 	// HasRecentRejections is true if one of them was within RecentPeriod.

@@ -2,7 +2,6 @@ package hlspull
 
 import (
 	"net/http"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -76,7 +75,7 @@ func TestKnownStreamGetsTheLadderOfItsNextBroadcast(t *testing.T) {
 		}
 		return text
 	}).uploads
-	if !slices.ContainsFunc(uploads, func(recorded timedUpload) bool { return strings.Contains(recorded.path, "added") }) {
-		t.Errorf("expected an upload of the added variant, got %v", uploads)
+	if len(selectUploads(uploads, "added.m3u8")) == 0 {
+		t.Errorf("expected a multivariant playlist with the added variant, got %v", uploads)
 	}
 }

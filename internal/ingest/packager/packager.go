@@ -139,6 +139,9 @@ func (p *Packager) startRun(now time.Time) {
 	if p.run = newRun(p.output.StartRun(false, now), measured, p.PartDuration, now); previous != nil {
 		p.run.followRun(previous)
 	}
+	if len(measured) > 0 { // The probe may have spanned an operator's end. activateSources raises it to the newest source's start.
+		p.run.output.StartedAt = measured[0].firstSampleAt
+	}
 	p.activateSources(measured, nil, now)
 }
 

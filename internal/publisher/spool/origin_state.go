@@ -21,16 +21,14 @@ func (c *Client) WatchOrigins(streamName string) OriginState {
 	state.HasOtherEncoder = slices.Contains(c.encoderStreamsBeforeOutage, streamName) || slices.ContainsFunc(c.origins, func(origin *originLink) bool {
 		return slices.Contains(origin.otherEncoderStreams, streamName)
 	})
-	answerCount, lostCount := 0, 0
+	lostCount := 0
 	for _, origin := range c.origins {
 		isWriterReporting, isOpen := origin.openStreams[streamName]
-		if state.IsOpen = state.IsOpen || isOpen; origin.status.Reachable {
-			if answerCount++; isOpen && !isWriterReporting {
-				lostCount++
-			}
+		if state.IsOpen = state.IsOpen || isOpen; origin.status.Reachable && isOpen && !isWriterReporting {
+			lostCount++
 		}
 	}
-	state.IsWriterLost = answerCount > 0 && lostCount == answerCount
+	state.IsWriterLost = lostCount > 0 && lostCount == len(c.origins) // In a split network, the writer may run beside the other origin.
 	return state
 }
 

@@ -30,3 +30,18 @@ func TestOtherEncoderOutlastsAnOutageOfTheOrigins(t *testing.T) {
 		}
 	})
 }
+
+func TestWriterIsLostOnlyIfEveryOriginSaysSo(t *testing.T) {
+	for _, isSecondReachable := range []bool{true, false} {
+		client := &Client{streams: map[string]*stream{}}
+		for _, isReachable := range []bool{true, isSecondReachable} {
+			origin := &originLink{openStreams: map[string]bool{"final": false}, status: OriginStatus{Reachable: isReachable}}
+			origin.ctx, origin.cancel = context.WithCancel(t.Context())
+			origin.cancel() // The client starts no request.
+			client.origins = append(client.origins, origin)
+		}
+		if actual := client.WatchOrigins("final").IsWriterLost; actual != isSecondReachable {
+			t.Errorf("the second origin answers: %t; got IsWriterLost %t, expected the same", isSecondReachable, actual)
+		}
+	}
+}

@@ -19,7 +19,7 @@ type OriginState struct {
 	// HasOtherEncoder is true while another publisher's encoder supplies the stream. The Writer's owner sets it.
 	HasOtherEncoder bool
 	// IsOpen is true if another publisher wrote last and has not ended the stream. IsWriterLost is true if every origin
-	// that answers also lacks that publisher's reports. The Writer's owner sets both.
+	// answers, and lacks that publisher's reports. The Writer's owner sets both.
 	IsOpen, IsWriterLost bool
 }
 

@@ -449,8 +449,48 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [N278: an encoder restart within a backlog lost the new process's segments](n278-restart-within-a-backlog.md)
 - [N279: in a crash loop, a segment got another process's initialization section](n279-crash-loop-swaps-sections.md)
 - [N280: continued numbers mixed the parts of two processes in one segment](n280-continued-numbers-mix-parts.md)
-- [N281: a takeover repeats more than one segment of audio that was ahead](n281-takeover-repeats-leading-audio.md)
+- [N281: a takeover repeats audio that was ahead](n281-takeover-repeats-leading-audio.md)
 - [N282: numbers jump when an origin fails while the writer's link is slow](n282-skip-beside-failed-origin.md)
+- [N283: the documented settings of video.js missed some ends of a broadcast](n283-videojs-cached-duration.md)
+- [N284: an edge answered 400 or 404 for MSNs that its parents had not announced yet](n284-unannounced-msn-gets-400.md)
+- [N285: a segment that arrived during its lookup got 404](n285-segment-arrives-during-lookup.md)
+- [N286: `load` excused a slow takeover that omitted the standby's backlog](n286-load-excuses-takeover-that-omits-backlog.md)
+- [N287: a slow origin replaces a healthy writer just after the other origin has restarted](n287-slow-origin-replaces-healthy-writer.md)
+- [N288: a stream that was removed from `allowed_streams` could not be ended](n288-unlisted-stream-cannot-be-ended.md)
+- [N289: a delayed segment got the next key of the same name](n289-delayed-segment-later-key.md)
+- [N290: a segment whose key was lost or late got another key](n290-lost-key-upload.md)
+- [N291: a process whose initialization section was lost got another process's](n291-lost-section-upload.md)
+- [N292: with wrapping names, an entry got the body of another cycle](n292-wrapping-names.md)
+- [N293: a restart within a segment still mixed or repeated parts](n293-restart-mixes-parts.md)
+- [N294: a restart after one segment was missed if its first upload was lost or slow](n294-dated-restart-lost-upload.md)
+- [N295: a restart after a short run is missed if an upload is lost (open)](n295-short-run-lost-upload.md)
+- [N296: an upload that is delayed until its name is reused can be misplaced (open)](n296-delay-of-a-name-cycle.md)
+- [N297: a restart without a discontinuity mixes byte-range parts (open)](n297-byte-range-restart.md)
+- [N298: an unpaired segment gets the section of an immediate restart (open)](n298-immediate-restart-section.md)
+- [N299: a restart made a replaced origin ready although it could not reach the other](n299-restart-makes-replaced-origin-ready.md)
+- [N300: a pulling publisher that restarted after the broadcast reopened the stream](n300-pull-restart-revives-ended-stream.md)
+- [N301: the next broadcast waited for a standby that had claimed the ended stream](n301-next-broadcast-waits-for-idle-standby.md)
+- [N302: an ended encoder with numbers from the clock was published again after an outage of its publisher](n302-clock-numbers-revive-ended-stream.md)
+- [N303: Shaka Player failed on a `parts.m3u8` without parts](n303-part-playlist-without-hold-back.md)
+- [N304: GStreamer froze a second time, for the length of an outage](n304-gstreamer-freezes-twice.md)
+- [N305: the documented HAProxy answered held steering requests with 504](n305-haproxy-times-out-steering.md)
+- [N306: a delayed first segment misaligned the variants for the whole broadcast](n306-delayed-first-segment-misaligns-variants.md)
+- [N307: the standby could not end a stalled stream for 12 segment durations](n307-standby-cannot-end-stalled-stream.md)
+- [N308: a variant without media since a publisher restart split the encoder's next run](n308-reassigned-variant.md)
+- [N309: an edge whose link fails in bursts serves playlists that are over 5 s old](n309-reconnects-restart-the-lag.md)
+- [N310: mpv freezes when the sample rate of separate audio changes](n310-mpv-freezes-at-a-new-sample-rate.md)
+- [N311: video.js loses its subtitles when its edge drains or crashes](n311-videojs-loses-subtitles.md)
+- [N312: a cancelled `stream end` ended the stream at the next takeover](n312-cancelled-end-applies-at-takeover.md)
+- [N313: a synthesised ladder kept the renditions of an earlier broadcast](n313-ended-renditions-in-a-synthesised-ladder.md)
+- [N314: no alert warned before a publisher's certificate expired](n314-no-alert-for-the-publishers-certificate.md)
+- [N315: `status --check` passed although a publisher reached only one origin](n315-status-misses-a-publishers-lost-origin.md)
+- [N316: an outage let the writer end a stream whose standby was live](n316-end-despite-standby-after-outage.md)
+- [N317: a standby that had just started to pull repeated its first segments](n317-restarted-pull-standby-repeats.md)
+- [N318: hls.js ended if its edge failed just after its backup had returned](n318-steering-omits-the-returning-backup.md)
+- [N319: a pull that started between two broadcasts kept the first one's ladder for 30 s](n319-restarted-pull-keeps-the-old-ladder.md)
+- [N320: video.js can stop loading separate audio after an edge crash](n320-videojs-stops-its-audio-loader.md)
+- [N325: streams that start together at the origins' limit are discarded without a report](n325-streams-race-for-the-last-slot.md)
+- [N326: an RTMP connection from before `stream end` resumed the stream](n326-probing-connection-resumes-an-ended-stream.md)
 - [K1: one MSN named two segments when every holder was unreachable](k1-msn-used-twice.md)
 - [K2: saved segments got 404 after forks and below holes](k2-saved-segments-get-404.md)
 - [K3: a restarted edge listed only nine segments](k3-restarted-edge-lists-nine-segments.md)
@@ -526,6 +566,11 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [Lead: the status did not notice two running nodes with one name](lead-two-nodes-with-one-name.md)
 - [Lead: `congestion_control: BBR` passed `validate --name`, and the node then failed to start](lead-unknown-congestion-control.md)
 - [Lead: a variant without RESOLUTION counted as audio-only](lead-variant-without-resolution.md)
+- [Lead: a disabled edge admitted viewers through its own `/join`](lead-disabled-edge-admits-joins.md)
+- [Lead: the lag comparison with an edge of ea79850 counts as local lag](lead-lag-call-to-an-earlier-release.md)
+- [Lead: the redirect to a lower variant kept `segrelay-listed`](lead-listed-end-in-a-step-down.md)
+- [Lead: `saved_msn` is null for a withdrawn rendition](lead-saved-msn-of-withdrawn-rendition.md)
+- [Lead: a fenced writer neither publishes nor reports some segments](lead-unreported-segments-at-a-fence.md)
 - [W3: do viewers stall when one edge loses 75% of its CPU or link?](row-w03-edge-loses-most-capacity.md)
 - [W5: does a 410 for the playing rendition end playback?](row-w05-refused-playing-rendition.md)
 - [W7: a playlist could end earlier at the backup edge or the CDN](row-w7-playlist-at-backup-or-cdn.md)

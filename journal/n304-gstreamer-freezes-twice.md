@@ -7,6 +7,7 @@
 **Cause.** The fix of [K23](k23-native-players-at-discontinuities.md) exempted timestamps that kept up with the time between the uploads. The player's clock stops while it rebuffers, so it waits for that jump too.
 
 **Fix.** Every jump of over seven segment durations counts. The reproduction now freezes for 7.9 s after the encoder's return, which is the remainder of K23.
+A second tester found that this also took the gaps of a returning variant for a jump, and froze a player that had not rebuffered. Their duration no longer counts (`TestTimeThatGapsCoverIsNoJumpOfTimestamps`).
 
 **Cost.** GStreamer misses the first segment after such an outage. A shorter outage still costs it twice its length.
 

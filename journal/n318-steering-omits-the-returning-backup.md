@@ -10,4 +10,4 @@
 
 **Tests.** `TestSteeringOfAScriptListsNoFailedBackup` in `internal/delivery` now tells the players apart. The tester's script passed twice with crashes and twice with drains, and `TestDefaultPlayersSurviveCrashesOfTheirEdgesInTurn` passed once.
 
-**Cost.** An edge of ea79850 drops the parameter, so during an upgrade a Shaka Player session can get that release's manifest.
+**Cost.** An edge of ea79850 drops the parameter. A Shaka Player session that began before the upgrade therefore lacks K24's fix, as a tester confirmed. The opposite default would expose such sessions of hls.js to this bug, which ea79850 does not have.

@@ -35,22 +35,24 @@ func avoidTimestampJumps(segments []*segment.Segment, hasEnded bool) []*segment.
 }
 
 // listJumpIndexes returns the indexes of the segments whose timestamps do not follow their predecessor's. A jump by the
-// duration of an outage counts too, because the player's clock stops while it rebuffers.
+// duration of an outage counts too, because the player's clock stops while it rebuffers. The time of gaps does not.
 func listJumpIndexes(segments []*segment.Segment) (indexes []int) {
 	var previous *segment.Segment
+	var gapDuration time.Duration // since previous
 	for index, current := range segments {
 		if current.Kind != segment.KindMedia {
+			gapDuration += current.Duration
 			continue
 		}
 		if previous != nil && previous.DiscontinuitySequence != current.DiscontinuitySequence {
 			before, hasBefore := readDecodingTime(previous)
 			after, hasAfter := readDecodingTime(current)
 			limit := minJumpDurationCount * max(previous.Duration, current.Duration, time.Second)
-			if hasBefore && hasAfter && (after-before).Abs() > limit {
+			if hasBefore && hasAfter && (after-before < -limit || after-before > limit+gapDuration) {
 				indexes = append(indexes, index)
 			}
 		}
-		previous = current
+		previous, gapDuration = current, 0
 	}
 	return indexes
 }

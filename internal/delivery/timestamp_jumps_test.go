@@ -54,3 +54,13 @@ func TestGStreamerSkipsOneSegmentOnlyAtAJumpOfTimestamps(t *testing.T) {
 		}
 	}
 }
+
+func TestTimeThatGapsCoverIsNoJumpOfTimestamps(t *testing.T) {
+	segments := buildRestartedSegments(t, 20*time.Second, 0)
+	for _, absent := range segments[8:20] {
+		absent.Kind = segment.KindGap
+	}
+	if indexes := listJumpIndexes(segments); len(indexes) > 0 {
+		t.Errorf("expected no jump after 12 s of gaps with continuous timestamps, got the indexes %v", indexes)
+	}
+}

@@ -14,4 +14,4 @@ The tester's stream recovers if its segments have no cues, but still not with it
 
 **Cost.** After a failed request the present cue disappears briefly, and a viewer who turns the subtitles off within those 3 s gets them back.
 
-**Test.** `TestVideoJSKeepsItsSubtitlesWhenItsEdgeLeaves` in `test/players` (long mode) asserts the remedy, and expects the default player to fail in some runs.
+**Test.** `TestVideoJSKeepsItsSubtitlesWhenItsEdgeLeaves` in `test/players` asserts the remedy, and expects the default player to fail in some runs.

@@ -13,7 +13,6 @@ import (
 )
 
 func TestVideoJSKeepsItsSubtitlesWhenItsEdgeLeaves(t *testing.T) {
-	testutil.RequireLongMode(t)
 	t.Parallel()
 	const track = "Array.from(videojs.getAllPlayers()[0].textTracks()).find((track) => track.kind === 'subtitles')"
 	for _, fault := range []edgeFault{killFault, drainFault} {

@@ -108,6 +108,7 @@ func (l *encoderListeners) serve(p *Publisher, rtmpTLS *tls.Config) {
 	}
 	if l.srt != nil {
 		p.logger.Info("listening for SRT", "url", fmt.Sprintf("srt://%s?streamid={stream}", l.srt.Addr()))
+		l.srt.OnRejection = p.newConnection("SRT", "a caller").reportFailure
 		warnings := rate.Sometimes{Interval: listenerWarningInterval}
 		l.startAccepting(p.connections, func() error {
 			request, err := l.srt.Accept()

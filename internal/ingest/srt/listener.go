@@ -23,10 +23,10 @@ const (
 	maxPassphraseLength = 79
 )
 
-// Listen listens on the UDP address.
-func Listen(address string) (gosrt.Listener, error) {
+// Listen listens on the UDP address. Accept2 calls reportRejection for each caller whose options the library does not support.
+func Listen(address string, reportRejection func(error)) (gosrt.Listener, error) {
 	settings := gosrt.DefaultConfig()
-	settings.Logger = drainingLogger{gosrt.NewLogger(nil)}
+	settings.Logger = handshakeLogger{drainingLogger{gosrt.NewLogger(nil)}, reportRejection}
 	return gosrt.Listen("srt", address, settings)
 }
 

@@ -15,7 +15,7 @@ import (
 
 // The library parses handshakes in its own goroutines, where a panic would end the publisher.
 func TestListenerSurvivesCorruptHandshakes(t *testing.T) {
-	listener, err := Listen("127.0.0.1:0")
+	listener, err := Listen("127.0.0.1:0", func(error) {})
 	testutil.Must(t, err)
 	defer listener.Close()
 	settings := gosrt.DefaultConfig()

@@ -44,7 +44,7 @@ func TestPacketsThatAreDueAtOnceAreAllRead(t *testing.T) {
 
 // startConnection returns a caller whose media goes to sink, and the result of Receive.
 func startConnection(t *testing.T, sink packager.Sink, latency time.Duration) (gosrt.Conn, chan error) {
-	listener, err := Listen("127.0.0.1:0")
+	listener, err := Listen("127.0.0.1:0", func(error) {})
 	testutil.Must(t, err)
 	t.Cleanup(listener.Close)
 	result := make(chan error, 1)

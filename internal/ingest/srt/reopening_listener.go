@@ -13,6 +13,8 @@ import (
 type ReopeningListener struct {
 	address      string
 	boundAddress net.Addr
+	// OnRejection, if not nil, is the reportRejection of Listen. Set it before the first Accept.
+	OnRejection func(error)
 
 	mu sync.Mutex
 	// inner is nil from a failure until the next successful bind.
@@ -22,14 +24,22 @@ type ReopeningListener struct {
 
 // NewReopeningListener listens on the UDP address.
 func NewReopeningListener(address string) (*ReopeningListener, error) {
-	inner, err := Listen(address)
+	l := &ReopeningListener{}
+	inner, err := Listen(address, l.reportRejection)
 	if err != nil {
 		return nil, err
 	}
 	// Listen has parsed both. The bound host would turn a dual-stack wildcard into IPv6 alone.
 	host, _, _ := net.SplitHostPort(address)
 	_, port, _ := net.SplitHostPort(inner.Addr().String())
-	return &ReopeningListener{address: net.JoinHostPort(host, port), boundAddress: inner.Addr(), inner: inner}, nil
+	l.address, l.boundAddress, l.inner = net.JoinHostPort(host, port), inner.Addr(), inner
+	return l, nil
+}
+
+func (l *ReopeningListener) reportRejection(err error) {
+	if l.OnRejection != nil {
+		l.OnRejection(err)
+	}
 }
 
 // Addr returns the bound address.
@@ -60,7 +70,7 @@ func (l *ReopeningListener) ensureBound() (inner gosrt.Listener, err error) {
 		return nil, net.ErrClosed
 	}
 	if l.inner == nil {
-		l.inner, err = Listen(l.address)
+		l.inner, err = Listen(l.address, l.reportRejection)
 	}
 	return l.inner, err
 }

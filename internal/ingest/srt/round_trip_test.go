@@ -11,7 +11,7 @@ import (
 
 // The library spaces its loss reports by the estimate, and recovery needs a latency of four round trips.
 func TestFirstRoundTripEstimateAllowsRepeatedLossReports(t *testing.T) {
-	listener, err := Listen("127.0.0.1:0")
+	listener, err := Listen("127.0.0.1:0", func(error) {})
 	testutil.Must(t, err)
 	defer listener.Close()
 	go func() {

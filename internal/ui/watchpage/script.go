@@ -12,6 +12,8 @@ var (
 	librarySource string
 	//go:embed player/part_buffer.js
 	partBufferSource string
+	//go:embed player/playback_failure.js
+	playbackFailureSource string
 	//go:embed player/session.js
 	sessionSource string
 	//go:embed player/player.js
@@ -22,6 +24,6 @@ var (
 func BuildPlayerScript() string {
 	return strings.Join([]string{
 		"/*! The segrelay player (MIT). It includes hls.js under this licence:\n", libraryLicense, "*/", librarySource,
-		";{", partBufferSource, sessionSource, playerSource, "globalThis.SegrelayPlayer = SegrelayPlayer;", "}\n",
+		";{", partBufferSource, playbackFailureSource, sessionSource, playerSource, "globalThis.SegrelayPlayer = SegrelayPlayer;", "}\n",
 	}, "\n")
 }

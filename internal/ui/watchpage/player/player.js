@@ -86,7 +86,8 @@ class SegrelayPlayer {
     video.autoplay = false;
 
     const { signal } = this.#lifetime;
-    video.addEventListener('pause', () => { this.#shouldPlay &&= video.ended; }, { signal });
+    // Chromium also fires pause after a MediaError.
+    video.addEventListener('pause', () => { this.#shouldPlay &&= video.ended || Boolean(video.error); }, { signal });
     video.addEventListener('play', () => {
       if (!this.#shouldPlay) {
         this.#session?.seekToLiveEdge();
@@ -131,7 +132,7 @@ class SegrelayPlayer {
   }
 
   #hasMedia() {
-    return !this.#video.ended && this.#video.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA;
+    return !this.#video.ended && !this.#video.error && this.#video.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA;
   }
 
   /** @returns {PlayerCondition} */
@@ -145,6 +146,9 @@ class SegrelayPlayer {
     }
     if (!this.#shouldPlay) {
       return createCondition('paused');
+    }
+    if (session.restartTime) {
+      return createCondition('buffering');
     }
     if (this.#hasMedia() && session.hasAdvanced) {
       return createCondition(session.isBehind() ? 'behind' : 'live');
@@ -177,6 +181,10 @@ class SegrelayPlayer {
           this.#closeSession(createCondition('ended'));
           await this.#waitForRestart(session.endedPlaylistUrl);
         }
+      } else if (session?.restartTime) {
+        if (performance.now() >= session.restartTime) {
+          this.#startSession(session.join);
+        }
       } else if (this.#needsJoin() && performance.now() - this.#sessionTime >= this.#getRejoinIntervalMs()) {
         delayMs = await this.#joinStream();
       }
@@ -185,7 +193,7 @@ class SegrelayPlayer {
   }
 
   #hasFailedBeforePlaying() {
-    return Boolean(this.#session?.hasFatalError) && this.#video.played.length === 0;
+    return Boolean(this.#session?.hasFatalError) && !this.#session.restartTime && this.#video.played.length === 0;
   }
 
   /** @returns {number} The least time from the start of the present session to the next join. */

@@ -186,6 +186,7 @@ const leaveStoppedLevel = (hls, levelIndex) => {
 /** All times are values of performance.now. */
 class PlaybackSession {
   hls;
+  join;
   edgeName = '';
   /** The Segrelay-Reason of the last 403. */
   refusalReason = '';
@@ -203,8 +204,11 @@ class PlaybackSession {
   isUnsupported = false;
   /** @type {string[]} Origins of the edges that have failed since a playlist last loaded. */
   failedOrigins = [];
+  /** After a playback failure, when join should be played again with a new MediaSource; otherwise 0. */
+  restartTime = 0;
 
   #video;
+  #hasPlayed = false;
   #playlistPolicy = createLoadPolicy(2000);
   #fragmentPolicy = createLoadPolicy(1500);
   /** @type {EdgeProbe} */
@@ -221,6 +225,7 @@ class PlaybackSession {
    */
   constructor(video, join) {
     this.#video = video;
+    this.join = join;
     const hasParts = join.playlist.includes('/parts.m3u8');
     this.hls = new Hls({
       loader: RequestLoader,
@@ -243,6 +248,10 @@ class PlaybackSession {
     this.hls.on(Hls.Events.ERROR, (_event, error) => this.#handleError(error));
     restorePartsAfterFlushes(this.hls, video);
     restartDecoderAfterOverwrites(this.hls, video);
+    const lifetime = new AbortController();
+    this.hls.on(Hls.Events.DESTROYING, () => lifetime.abort());
+    video.addEventListener('playing', () => { this.#hasPlayed = true; }, { signal: lifetime.signal });
+    detectPlaybackFailures(this.hls, video, lifetime.signal, () => this.#handlePlaybackFailure());
     this.hls.attachMedia(video);
     this.hls.loadSource(join.url);
   }
@@ -329,6 +338,15 @@ class PlaybackSession {
       video.playbackRate = REFILL_RATE;
     } else if (excessSeconds * (video.playbackRate - 1) < 0) {
       video.playbackRate = 1;
+    }
+  }
+
+  /** A restart needs no admission and no valid JWT. If nothing has played, the multivariant playlist may be outdated, so it takes a new join. */
+  #handlePlaybackFailure() {
+    this.hasFatalError = true;
+    if (this.#hasPlayed) {
+      // The delay lets the live edge move past the media that failed.
+      this.restartTime ||= performance.now() + 1000 * (this.hls.latestLevelDetails?.targetduration ?? 0);
     }
   }
 

@@ -34,7 +34,7 @@ separate audio, and 5.8 to 6.8 s beyond an outage of 30 s.
 ## mpv with fMP4 and separate audio: open
 
 A tester (a model) restarted the documented fMP4 encoder after 20 and 37 s, and mpv froze for 21 and 39 s, as with ea79850. We infer that libavformat reads the playlist with the lowest timestamp, and starves the other until the new timestamps pass the old ones.
-No fix was tried, and no test shows it. The bytes cannot be changed, and continuous timestamps avoid the jump.
+No fix was tried. The bytes cannot be changed, and continuous timestamps avoid the jump. `TestMPVContinuesWhenTimestampsOfSeparateAudioRestart` in `test/players` is expected to fail.
 
 ## Chromium's player: fixed
 

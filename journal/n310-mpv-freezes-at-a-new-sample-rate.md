@@ -6,5 +6,7 @@
 
 **Cause,** inferred. The packager's audio timescale is the sample rate, and its timestamps count from 1970. libavformat ignores a second `moov`, so the audio's time falls by years, and it then reads only that playlist.
 
-**Open.** No fix was tried, and no test shows it. Keeping a rendition's first timescale would round the frame durations, and would not cover a standby or a restarted publisher, which do not know that timescale.
+**Open.** No fix was tried. Keeping a rendition's first timescale would round the frame durations, and would not cover a standby or a restarted publisher, which do not know that timescale.
 The manual now asks for one sample rate.
+
+**Test.** `TestMPVContinuesWhenTheSampleRateOfSeparateAudioChanges` in `test/players`, expected to fail.

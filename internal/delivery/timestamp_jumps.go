@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
@@ -16,10 +17,10 @@ import (
 const minJumpDurationCount = minGStreamerSegmentCount + 4
 
 // avoidTimestampJumps returns the segments that GStreamer gets of a window. They end before a jump until enough follow it, and then
-// begin with the second after it. Neither end moves back as the window advances.
+// begin with the second after it. An audio gap, at which the player aborts, is omitted in the same way. Neither end moves back as the window advances.
 func avoidTimestampJumps(segments []*segment.Segment, hasEnded bool) []*segment.Segment {
 	jumpIndexes := append(listJumpIndexes(segments), len(segments))
-	startIndex, endIndex := 0, jumpIndexes[0]
+	startIndex, endIndex := 0, max(jumpIndexes[0], 1)
 	if first := segments[0]; first.Discontinuity && first.Init != nil && endIndex > minGStreamerSegmentCount {
 		startIndex = 1 // It was omitted if it followed a jump, which no longer shows.
 	}
@@ -36,10 +37,14 @@ func avoidTimestampJumps(segments []*segment.Segment, hasEnded bool) []*segment.
 
 // listJumpIndexes returns the indexes of the segments whose timestamps do not follow their predecessor's. A jump by the
 // duration of an outage counts too, because the player's clock stops while it rebuffers. The time of gaps does not.
+// The result also includes the index of each audio gap.
 func listJumpIndexes(segments []*segment.Segment) (indexes []int) {
 	var previous *segment.Segment
 	var gapDuration time.Duration // since previous
 	for index, current := range segments {
+		if isAudioGap(current) {
+			indexes = append(indexes, index)
+		}
 		if current.Kind != segment.KindMedia {
 			gapDuration += current.Duration
 			continue
@@ -55,6 +60,16 @@ func listJumpIndexes(segments []*segment.Segment) (indexes []int) {
 		previous, gapDuration = current, 0
 	}
 	return indexes
+}
+
+// isAudioGap reports whether listed is a gap in an audio group, which unlike a variant has no redirect to a replacement.
+func isAudioGap(listed *segment.Segment) bool {
+	if !isGap(listed) || listed.GetDeclaration() == nil {
+		return false
+	}
+	return slices.ContainsFunc(listed.GetDeclaration().Entries, func(entry segment.MultivariantEntry) bool {
+		return entry.Rendition == listed.Rendition && findSwitchingSet(entry).mediaType == "AUDIO"
+	})
 }
 
 // readDecodingTime returns the time of the first sample of listed, and false unless it is readable fMP4.

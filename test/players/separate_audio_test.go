@@ -1,0 +1,91 @@
+package players
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"path"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/testutil"
+)
+
+// audioFaultDuration covers a player's buffer and a freeze that exceeds promisedDelay.
+const audioFaultDuration = 13 * time.Second
+
+// startLossyAudioBroadcast pushes fMP4 with separate audio. The next audio segment is discarded after a call of loseUpload.
+func startLossyAudioBroadcast(t *testing.T) (live *broadcast, loseUpload func()) {
+	var isArmed atomic.Bool
+	live = startBroadcast(t, broadcastOptions{startSource: func(ingestURL string) {
+		proxy := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+			body, err := io.ReadAll(request.Body)
+			isAudioSegment := strings.HasPrefix(request.URL.Path, "/"+audioRendition) && path.Ext(request.URL.Path) == ".m4s"
+			if err != nil || isAudioSegment && isArmed.Swap(false) {
+				return
+			}
+			// ffmpeg closes its connection before the response, which would cancel the request of a httputil.ReverseProxy.
+			if response, err := http.Post(ingestURL+request.URL.Path, "", bytes.NewReader(body)); err == nil {
+				response.Body.Close()
+			}
+		}))
+		t.Cleanup(proxy.Close)
+		startEncoder(t, buildEncoderArguments(streamFormat{isFragmentedMP4: true, hasSeparateAudio: true}, proxy.URL+"/%v.m3u8", nil))
+	}})
+	return live, func() { isArmed.Store(true) }
+}
+
+// checkPlaybackAfterFault plays live with kind, calls injectAudioFault, and returns an error if the player then freezes for over promisedDelay.
+func checkPlaybackAfterFault(t *testing.T, live *broadcast, kind player, injectAudioFault func()) error {
+	viewers := startViewers(t, live.getJoinURL(), kind)
+	waitUntilPlaying(t, viewers)
+	faultTime := markEvent(viewers, "inject the fault")
+	injectAudioFault()
+	time.Sleep(audioFaultDuration)
+	return viewers[0].checkPlayback(faultTime, time.Now(), promisedDelay)
+}
+
+func TestVideoJSPassesAGapInTheOnlyAudio(t *testing.T) {
+	runInParallel(t)
+	live, loseUpload := startLossyAudioBroadcast(t)
+	testutil.ExpectIntermittentFailure(t, "N324", checkPlaybackAfterFault(t, live, defaultVideoJS, loseUpload))
+}
+
+func TestGStreamerPassesAGapInTheOnlyAudio(t *testing.T) {
+	testutil.RequireLongMode(t)
+	runInParallel(t)
+	live, loseUpload := startLossyAudioBroadcast(t)
+	testutil.Must(t, checkPlaybackAfterFault(t, live, gstreamer, loseUpload))
+}
+
+func TestMPVContinuesWhenTimestampsOfSeparateAudioRestart(t *testing.T) {
+	runInParallel(t)
+	live := startBroadcast(t, broadcastOptions{format: streamFormat{isFragmentedMP4: true, hasSeparateAudio: true}})
+	live.waitForSegments(t, 12) // Video and audio both count. The freeze is as long as the first run.
+	testutil.ExpectIntermittentFailure(t, "K23", checkPlaybackAfterFault(t, live, mpv, func() {
+		live.stopEncoder(syscall.SIGKILL)
+		live.startEncoder(t)
+	}))
+}
+
+func TestMPVContinuesWhenTheSampleRateOfSeparateAudioChanges(t *testing.T) {
+	runInParallel(t)
+	buildArguments := func(sampleRate, ingestURL string) []string {
+		return strings.Fields("-nostdin -loglevel warning -re -f lavfi -i testsrc2=s=160x96:r=10[out0];sine=r=" + sampleRate + "[out1] -map 0:v -map 0:a -map 0:a " +
+			"-metadata:s:a:0 language=eng -metadata:s:a:1 language=deu -c:v libx264 -preset ultrafast -tune zerolatency -g 10 -c:a aac " +
+			"-f mp4 -movflags delay_moov -frag_duration 100000 " + strings.Replace(ingestURL, "/ingest/", "/fmp4/", 1))
+	}
+	var changeSampleRate func()
+	live := startBroadcast(t, broadcastOptions{startSource: func(ingestURL string) {
+		stopEncoder := startEncoder(t, buildArguments("48000", ingestURL))
+		changeSampleRate = func() {
+			stopEncoder(syscall.SIGKILL)
+			startEncoder(t, buildArguments("44100", ingestURL))
+		}
+	}})
+	testutil.ExpectIntermittentFailure(t, "N310", checkPlaybackAfterFault(t, live, mpv, changeSampleRate))
+}

@@ -1,11 +1,15 @@
 package players
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/browsertest"
 )
 
 func TestPlayerResumesAfterAPlaybackFailure(t *testing.T) {
@@ -32,6 +36,13 @@ func TestPlayerResumesAfterAPlaybackFailure(t *testing.T) {
 			stopEncoder(syscall.SIGKILL)
 			startEncoder(t, strings.Fields(encoderArguments+restartArguments+live.ingestURL+"/video.m3u8"))
 			time.Sleep(failureDelay)
+			// hls.js seeks to the live edge of a paused video too, which the position samples count as playback.
+			testutil.WaitUntil(t, startTimeout, func() error {
+				if browsertest.Evaluate[bool](t, viewers[0].tab, "document.querySelector('video').paused") {
+					return errors.New("the video is paused")
+				}
+				return nil
+			})
 			waitUntilPlaying(t, viewers)
 		})
 	}

@@ -209,7 +209,11 @@ func (s *fileStore) complete(upload Upload, data []byte, now time.Time) {
 
 // restore stores a resource that an earlier process of the publisher received.
 func (s *fileStore) restore(path string, data []byte, knownAt, now time.Time) {
-	s.put(&file{Upload: Upload{path: path}, data: data, checksum: crc32.ChecksumIEEE(data), isResource: true, usedAt: now, knownAt: knownAt})
+	s.put(newRestoredFile(path, data, knownAt, now))
+}
+
+func newRestoredFile(path string, data []byte, knownAt, now time.Time) *file {
+	return &file{Upload: Upload{path: path}, data: data, checksum: crc32.ChecksumIEEE(data), isResource: true, usedAt: now, knownAt: knownAt}
 }
 
 func (s *fileStore) put(stored *file) {

@@ -56,6 +56,8 @@ type entry struct {
 	checksum     uint32
 	// awaitedKeys holds, by path, the replaced keys for whose origin the entry waits. A later upload is not its key.
 	awaitedKeys map[string]*file
+	// needsConfirmedKey is true once a key has failed to decrypt the segment after a restart of the publisher.
+	needsConfirmedKey bool
 	// firstPartChecksum is 0 without partBodies.
 	firstPartChecksum uint32
 	uploadedAt        time.Time // start of the body's upload

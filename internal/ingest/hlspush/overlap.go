@@ -48,6 +48,8 @@ type process struct {
 	hasAmbiguousFiles bool
 	// decryptedCount counts the consecutive segments that their AES-128 keys decrypted, and stays at minDecryptedCount.
 	decryptedCount int
+	// hasDecryptedBeforeRestore is true if decryptedCount reached minDecryptedCount in an earlier process of the publisher.
+	hasDecryptedBeforeRestore bool
 }
 
 // dateRun gives started the age of p, so that an operator's end applies to p however often it returns.

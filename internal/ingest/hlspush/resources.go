@@ -42,7 +42,7 @@ func (a *Adapter) collectResources(current *history, pending *entry, body *file,
 	if resources.keys, err = findKeys(pending.keys); err != nil {
 		return resources, err
 	}
-	return resources, a.verifyRestoredKeys(resources.keys, body.data)
+	return resources, a.verifyRestoredKeys(pending, resources.keys, body.data)
 }
 
 // findResource returns the file at one of paths if it belongs to the encoder process that listed pending. The result

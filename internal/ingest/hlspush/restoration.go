@@ -157,6 +157,7 @@ func (a *Adapter) verifyRestoredFiles(owner *source, sample *entry, body *file) 
 		owner.encoderStartedAt = estimateEncoderStart(current.firstListing, a.countEarlierSegments(owner, sample, body))
 	}
 	a.isUnverified = false
+	current.process.hasDecryptedBeforeRestore = slices.Contains(a.restored.DecryptedPaths, owner.path) && a.isPreviousEncoder(owner, current)
 	a.discardReplacedSections(owner, sample, body)
 	a.discardOutdatedFiles(owner)
 }
@@ -239,6 +240,9 @@ func (a *Adapter) adoptResource(adopted *segment.Resource, knownAt, now time.Tim
 	}
 	a.files.restore(adopted.Path, adopted.Data, knownAt, now)
 	a.files.revision++
+	if previous != nil {
+		a.files.files[adopted.Path].inheritKeys(previous)
+	}
 	if previous != nil && previous.resource != nil {
 		previous.resource.Data = adopted.Data // No segment that shares it has been sealed yet.
 	}

@@ -2,10 +2,12 @@ package hlspush
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -17,8 +19,8 @@ import (
 // as one in about 1 case of 65,000.
 const minDecryptedCount = 2
 
-// verifyRestoredKeys fails if one of keys is a restored AES-128 key that does not decrypt body, a whole segment.
-func (a *Adapter) verifyRestoredKeys(keys []segment.Key, body []byte) error {
+// verifyRestoredKeys fails if one of keys is a restored AES-128 key that does not decrypt body, the whole segment of pending.
+func (a *Adapter) verifyRestoredKeys(pending *entry, keys []segment.Key, body []byte) error {
 	if !hasLastBlock(body) {
 		return nil
 	}
@@ -42,10 +44,42 @@ func (a *Adapter) verifyRestoredKeys(keys []segment.Key, body []byte) error {
 			return fmt.Errorf("no segment has shown that its stored key %s is current", key.Resource.Path)
 		}
 		if stored.hasFailedDecryption {
+			pending.needsConfirmedKey = true
 			return fmt.Errorf("its stored key %s does not decrypt it; restart the encoder or have it resend the file", key.Resource.Path)
 		}
 	}
 	return nil
+}
+
+// listOtherKeys returns Snapshot.OtherKeys. The newest upload is among them while the segments still use its predecessor.
+func (s *fileStore) listOtherKeys() map[string][][]byte {
+	keys := map[string][][]byte{}
+	for path, stored := range s.files {
+		if !stored.isResource || len(stored.data) != keySize {
+			continue
+		}
+		for _, key := range slices.Concat([]*file{stored}, stored.earlierKeys) {
+			if key.checksum != cmp.Or(stored.selected, stored).checksum {
+				keys[path] = append(keys[path], key.data)
+			}
+		}
+	}
+	return keys
+}
+
+// listDecryptedPaths returns Snapshot.DecryptedPaths. A source that has paired no segment yet keeps its restored value.
+func (a *Adapter) listDecryptedPaths() (paths []string) {
+	for _, path := range slices.Sorted(maps.Keys(a.names)) {
+		hasDecrypted := slices.Contains(a.restored.DecryptedPaths, path)
+		if owner := a.sources[path]; owner != nil && owner.isVerified && owner.getHistory() != nil {
+			own := owner.getHistory().process
+			hasDecrypted = own.hasDecryptedBeforeRestore || own.decryptedCount >= minDecryptedCount
+		}
+		if hasDecrypted {
+			paths = append(paths, path)
+		}
+	}
+	return paths
 }
 
 // canVerifyKey reports whether the padding of body, the segment of e, depends only on the AES-128 key at path.
@@ -107,7 +141,12 @@ func (p *process) isKeyLost(pending *entry, body, key *file) bool {
 	if len(key.data) != keySize || !pending.canVerifyKey(key.path, body.data) {
 		return false
 	}
-	if key.failedReplacement.order > 0 || key.followsFailure && key.order > max(pending.listedOrder, body.order) {
+	// The publisher may have missed a key while it was down.
+	followsRestore := p.hasDecryptedBeforeRestore && p.decryptedCount < minDecryptedCount
+	if followsRestore && key.measureKeyPadding(body.data) == 0 {
+		pending.needsConfirmedKey = true
+	}
+	if followsRestore || pending.needsConfirmedKey || key.failedReplacement.order > 0 || key.followsFailure && key.order > max(pending.listedOrder, body.order) {
 		return !key.isDecryptionConfirmed(pending.keys[0], body.data)
 	}
 	return p.decryptedCount >= minDecryptedCount && key.measureKeyPadding(body.data) == 0

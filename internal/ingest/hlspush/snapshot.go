@@ -33,6 +33,10 @@ type Snapshot struct {
 	IsEncoderLive bool `json:"encoder_live,omitempty"`
 	// Resources maps upload paths to initialization sections and keys.
 	Resources map[string][]byte `json:"resources,omitempty"`
+	// OtherKeys maps keys of Resources to the other keys that were uploaded under that path, newest first.
+	OtherKeys map[string][][]byte `json:"other_keys,omitempty"`
+	// DecryptedPaths lists the media playlist paths whose encoder process has shown that its keys decrypt its segments.
+	DecryptedPaths []string `json:"decrypted_paths,omitempty"`
 	// Unused maps upload paths to the small files that no segment has used.
 	Unused map[string]UnusedFile `json:"unused,omitempty"`
 	// Names maps media playlist paths to rendition names.
@@ -49,6 +53,7 @@ func (a *Adapter) TakeSnapshot() Snapshot {
 	snapshot := Snapshot{
 		AdoptedMultivariant: a.adopted, ObservedAt: a.observedAt, Names: maps.Clone(a.names), IsBurst: a.isBurst, Standby: a.takeStandbySnapshot(), Unused: a.listUnusedFiles(),
 		IsEncoderLive: a.isEncoderLive, ListedCounts: map[string]int{}, LongestDurations: map[string]time.Duration{}, Anchors: map[string]Anchor{}, Resources: map[string][]byte{},
+		OtherKeys: a.files.listOtherKeys(), DecryptedPaths: a.listDecryptedPaths(),
 	}
 	for path := range a.names {
 		snapshot.ListedCounts[path] = a.restored.ListedCounts[path]
@@ -115,6 +120,9 @@ func Restore(stream string, output *sequencer.Sequencer, snapshot Snapshot, star
 	for path, data := range snapshot.Resources {
 		a.files.restore(path, data, snapshot.ObservedAt, now)
 		a.files.files[path].isContested = slices.Contains(snapshot.Standby.ContestedPaths, path)
+		for _, key := range snapshot.OtherKeys[path] {
+			a.files.files[path].earlierKeys = append(a.files.files[path].earlierKeys, newRestoredFile(path, key, snapshot.ObservedAt, now))
+		}
 	}
 	return a, nil
 }

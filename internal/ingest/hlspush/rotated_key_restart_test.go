@@ -1,0 +1,79 @@
+package hlspush
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// keyRotation has 14 segments. The key changes at the numbers 5 and 8, and each is uploaded one segment earlier, as ffmpeg does.
+type keyRotation struct {
+	// The publisher restarts restartCount times before the segment restartNumber.
+	restartNumber, restartCount int
+	isSecondKeyMissed           bool
+}
+
+// listPublishedNumbers runs r, and fails t if a published segment has a wrong key.
+func (r keyRotation) listPublishedNumbers(t *testing.T) (numbers []int) {
+	formatKey := func(number int) string {
+		index, _ := slices.BinarySearch([]int{5, 8}, number+1)
+		return fmt.Sprintf("key %12d", index)
+	}
+	f, numbersByBody := newFixture(t), map[string]int{}
+	e := f.startEncoder("x", 0, "a")
+	e.header = "#EXT-X-KEY:METHOD=AES-128,URI=\"key\"\n"
+	f.put("key", formatKey(0))
+	for range 14 {
+		e.runRound(func(rendition string, number int) {
+			if number == 4 && !r.isSecondKeyMissed || number == 7 {
+				f.put("key", formatKey(number+1))
+			}
+			for count := 0; number == r.restartNumber && count < r.restartCount; count++ {
+				f.restartPublisher()
+			}
+			body := encryptSegment(t, formatKey(number), fmt.Sprintf("%40d", number))
+			numbersByBody[body] = number
+			f.put(e.getSegmentPath(rendition, number), body)
+			e.putPlaylist(rendition, number)
+		})
+	}
+	f.advance(time.Second)
+	for _, sealed := range f.published["a"] {
+		if sealed.Kind != segment.KindMedia {
+			continue
+		}
+		number := numbersByBody[string(sealed.Body)]
+		if numbers = append(numbers, number); string(sealed.Keys[0].Resource.Data) != formatKey(number) {
+			t.Errorf("%+v: segment %d has the key %q, expected %q", r, number, sealed.Keys[0].Resource.Data, formatKey(number))
+		}
+	}
+	if r.isSecondKeyMissed {
+		f.expectProblem("does not decrypt it")
+	}
+	return numbers
+}
+
+func TestRotatedKeySurvivesARestartOfThePublisher(t *testing.T) {
+	for restartNumber := 3; restartNumber < 11; restartNumber++ {
+		for _, restartCount := range []int{1, 2} {
+			rotation := keyRotation{restartNumber, restartCount, false}
+			if numbers := rotation.listPublishedNumbers(t); len(numbers) != 14 {
+				t.Errorf("%+v: expected 14 segments, got %v", rotation, numbers)
+			}
+		}
+	}
+}
+
+func TestSegmentsOfAMissedKeyDoNotGetTheNextKey(t *testing.T) {
+	for restartNumber := 3; restartNumber < 8; restartNumber++ {
+		for _, restartCount := range []int{1, 2} {
+			rotation, expected := keyRotation{restartNumber, restartCount, true}, []int{0, 1, 2, 3, 4, 8, 9, 10, 11, 12, 13}
+			if numbers := rotation.listPublishedNumbers(t); !slices.Equal(numbers, expected) {
+				t.Errorf("%+v: expected the segments %v, got %v", rotation, expected, numbers)
+			}
+		}
+	}
+}

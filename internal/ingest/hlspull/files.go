@@ -102,7 +102,7 @@ func (f *follower) relayBatch(ctx context.Context, source *mirror, batch []playl
 				retryTimeout = backlogRetryTimeout
 			}
 			batch[index].Parts = nil
-			f.queueSegment(ctx, segmentFile{source.getSegmentFile(entry), entry.MSN}, retryTimeout)
+			f.queueSegment(ctx, segmentFile{source.getSegmentFile(entry), entry.MSN, source.findRotatableKey(entry)}, retryTimeout)
 		}
 	}
 	if last := batch[len(batch)-1]; last.URI != "" {

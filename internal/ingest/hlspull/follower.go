@@ -58,6 +58,8 @@ type follower struct {
 	resources map[string]bool
 	copies    resourceCopies
 	hint      *prefetch
+	// hasDecrypted is true once a fetched key has decrypted a segment. See refreshKey.
+	hasDecrypted bool
 	// mustProveLiveness is true until a playlist has another segment than firstEnd. See awaitsProgress.
 	mustProveLiveness bool
 	firstEnd          *playlistEnd

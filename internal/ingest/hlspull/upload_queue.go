@@ -13,6 +13,8 @@ import (
 type segmentFile struct {
 	file
 	msn uint64
+	// key is the result of findRotatableKey.
+	key file
 }
 
 // queuedUpload is one step of a follower's output. Steps run in order, so a segment whose request is unanswered
@@ -33,6 +35,9 @@ func (f *follower) queueSegment(ctx context.Context, target segmentFile, retryTi
 		body, err = f.puller.fetchSegment(ctx, target.location, timeout, retryTimeout)
 	})
 	f.uploads = append(f.uploads, queuedUpload{ready, func() error {
+		if err == nil {
+			f.refreshKey(ctx, target.key, body)
+		}
 		if f.uploadFile(ctx, target.file, body, err) {
 			f.cursor.checksums[target.msn], f.failedFiles = xxhash.Sum64(body), nil
 		} else {

@@ -8,3 +8,9 @@ func IsWrongKey(key, body []byte) bool {
 	block, err := aes.NewCipher(key)
 	return err == nil && hasLastBlock(body) && measurePadding(block, body) == 0
 }
+
+// MayBeWrongKey is like IsWrongKey, but is also true for a padding of one byte, which 1 of 256 wrong keys gives.
+func MayBeWrongKey(key, body []byte) bool {
+	block, err := aes.NewCipher(key)
+	return err == nil && hasLastBlock(body) && measurePadding(block, body) <= 1
+}

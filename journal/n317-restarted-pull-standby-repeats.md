@@ -9,3 +9,6 @@
 **Fix.** A burst of several segments at the start of a resumed HLS run is dated back too. The tester's script then repeats nothing, with and without a spool.
 
 **Test.** `TestTakeoverDoesNotRepeatTheFirstSegmentsOfAPull` in `internal/publisher/sequencer`.
+
+**Cost.** If the source itself is late, those dates are too early. With an overloaded common source, a tester's rolling restart of pulling publishers omitted 2 to 4 s in two of two runs, and in neither before this fix.
+That was not traced, and did not occur without overload. It is probably the second case of N248, a writer that was late throughout the standby's backlog.

@@ -2,7 +2,9 @@ package sequencer
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -87,4 +89,23 @@ func TestStandbyWhoseEncoderEndedFirstClaimsTheEndOfALostWriter(t *testing.T) {
 		}
 	}
 	testutil.ExpectFailure(t, "N269", violation)
+}
+
+func TestPreviousBroadcastsWriterReportsNoLossAsTheNextStandby(t *testing.T) {
+	f := newFixture(t)
+	f.appendParts(0, 1)
+	f.RequestEnd(f.now)
+	if drafts := f.Seal(f.offer, f.now); !f.IsEnded() {
+		t.Fatalf("expected an end, got %v", drafts)
+	}
+	f.now = f.now.Add(time.Minute)
+	f.ObserveOrigins(writer.OriginState{IsReachable: true, NewestEpoch: segment.Epoch{Counter: f.offer.Epoch.Counter + 1, Publisher: "other"}})
+	f.Append(Media{Run: f.StartRun(false, f.now), Rendition: "a", Duration: time.Second, Label: "segment 0", IngestedAt: f.now}, f.now)
+	f.Suspend(f.now)
+	f.Tick(f.now.Add(5 * time.Second))
+	var violation error
+	if problems := fmt.Sprint(f.TakeProblems()); strings.Contains(problems, "became the standby") {
+		violation = fmt.Errorf("expected no loss, got %s", problems)
+	}
+	testutil.ExpectFailure(t, "N329", violation)
 }

@@ -489,8 +489,15 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [N318: hls.js ended if its edge failed just after its backup had returned](n318-steering-omits-the-returning-backup.md)
 - [N319: a pull that started between two broadcasts kept the first one's ladder for 30 s](n319-restarted-pull-keeps-the-old-ladder.md)
 - [N320: video.js can stop loading separate audio after an edge crash](n320-videojs-stops-its-audio-loader.md)
+- [N321: the segrelay player stayed paused after a decode error](n321-player-paused-after-decode-error.md)
+- [N322: the segrelay player froze when a pushed variant lost its audio](n322-player-froze-when-pushed-audio-ended.md)
+- [N323: an SRT caller with unsupported options was rejected without a report](n323-srt-handshake-rejected-without-report.md)
+- [N324: a gap in the only audio rendition stops three players](n324-gap-in-the-only-audio.md)
 - [N325: streams that start together at the origins' limit are discarded without a report](n325-streams-race-for-the-last-slot.md)
 - [N326: an RTMP connection from before `stream end` resumed the stream](n326-probing-connection-resumes-an-ended-stream.md)
+- [N327: a restart of the publisher lost a rotated key, and its segments got the next one](n327-rotated-key-lost-in-restart.md)
+- [N328: a pull never fetched a key again that rotates under one name](n328-pull-keeps-rotated-key.md)
+- [N329: the previous broadcast's writer reports a loss when it joins the next as the standby](n329-previous-writer-reports-false-losses.md)
 - [K1: one MSN named two segments when every holder was unreachable](k1-msn-used-twice.md)
 - [K2: saved segments got 404 after forks and below holes](k2-saved-segments-get-404.md)
 - [K3: a restarted edge listed only nine segments](k3-restarted-edge-lists-nine-segments.md)

@@ -50,3 +50,5 @@ It ended after a pause that began during a reload and lasted for one to two segm
 **Cost.** Such a resume takes up to one segment longer.
 
 **Tests.** `TestReloadOfChromiumWaitsForTwoSegmentsAfterItDroppedOne` in `internal/delivery`, and `TestChromiumResumesAfterAPauseDuringAReload` in `test/players` (long mode).
+
+A tester found that GStreamer also freezes for the whole jump, 24 s in two of three runs, if only one variant's encoder restarts from 0 while the player has been redirected to its sibling. No fix was tried.

@@ -8,6 +8,9 @@
 
 **Fix.** The snapshot also holds the other keys of the path (`other_keys`) and that evidence (`decrypted_paths`). With the evidence, a segment needs a key that is confirmed to decrypt it until two consecutive segments have decrypted. So does any segment on which a restored key has failed.
 
-**Cost.** Up to 16 more keys for each path in the snapshot. Older snapshots open without the two fields. After such a restart, and after one within the encoder's first two segments, a missed key's segment that arrives after the next key can still get that key.
+**Cost.** Up to 16 more keys for each path in the snapshot. Older snapshots open without the two fields.
+
+**Still open.** After such a restart, and after one within the encoder's first two segments, a missed key's segment that arrives after the next key can still get that key.
 
 **Test.** `TestRotatedKeySurvivesARestartOfThePublisher` and `TestSegmentsOfAMissedKeyDoNotGetTheNextKey` in `internal/ingest/hlspush`.
+`TestSegmentOfAKeyThatAnEarlierReleaseMissedDoesNotGetTheNextKey` is an expected failure.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 // keyRotation has 14 segments. The key changes at the numbers 5 and 8, and each is uploaded one segment earlier, as ffmpeg does.
@@ -76,4 +77,37 @@ func TestSegmentsOfAMissedKeyDoNotGetTheNextKey(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestSegmentOfAKeyThatAnEarlierReleaseMissedDoesNotGetTheNextKey(t *testing.T) {
+	const firstKey, missedKey, nextKey = "key            0", "key            1", "key            2"
+	f := newFixture(t)
+	e := f.startEncoder("x", 0, "a")
+	e.header = "#EXT-X-KEY:METHOD=AES-128,URI=\"key\"\n"
+	putSegment := func(key string) {
+		e.runRound(func(rendition string, number int) {
+			f.put(e.getSegmentPath(rendition, number), encryptSegment(t, key, fmt.Sprintf("%40d", number)))
+			e.putPlaylist(rendition, number)
+		})
+	}
+	f.put("key", firstKey)
+	for range 5 {
+		putSegment(firstKey)
+	}
+	snapshot := f.adapter.TakeSnapshot()
+	snapshot.OtherKeys, snapshot.DecryptedPaths = nil, nil
+	f.restoreSnapshot(snapshot)
+	f.put("key", nextKey)
+	putSegment(missedKey)
+	for range 4 {
+		putSegment(nextKey)
+	}
+	f.advance(time.Second)
+	var violation error
+	for _, sealed := range f.published["a"] {
+		if string(sealed.Body) == encryptSegment(t, missedKey, fmt.Sprintf("%40d", 5)) {
+			violation = fmt.Errorf("segment 5 was published with the key %q, expected it to be withheld", sealed.Keys[0].Resource.Data)
+		}
+	}
+	testutil.ExpectFailure(t, "N327", violation)
 }

@@ -1,14 +1,14 @@
 # N317: a standby that had just started to pull repeated its first segments
 
-**Found by** an independent tester, which is a model. ea79850 has the same fault.
+**Found by** an independent tester, which is a model. ea79850 has the same fault. **Open.**
 
 **Symptom.** In a rolling restart, a pulling standby took over within seconds of its start, and repeated two segments.
 
 **Cause.** A pull begins with three segments, which all arrive at once and so seemed newer than the writer's last. Only bursts of over 2.5 segment durations were dated back.
 
-**Fix.** A burst of several segments at the start of a resumed HLS run is dated back too. The tester's script then repeats nothing, with and without a spool.
+**Undone fix.** A burst at the start of a resumed HLS run was dated back too, and the tester's script then repeated nothing. Two other testers found that the takeover then omitted media, without a report,
+if the source was late and caught up as the writer stopped: one or two segments in four of four runs, against none of eight before. An omission is worse than a repetition.
 
-**Test.** `TestTakeoverDoesNotRepeatTheFirstSegmentsOfAPull` in `internal/publisher/sequencer`.
+**Not tried.** Dating back only the segments of the first playlist. They too can be the burst of a late source.
 
-**Cost.** If the source itself is late, those dates are too early. With an overloaded common source, a tester's rolling restart of pulling publishers omitted 2 to 4 s in two of two runs, and in neither before this fix.
-That was not traced, and did not occur without overload. It is probably the second case of N248, a writer that was late throughout the standby's backlog.
+**Test.** `TestTakeoverDoesNotRepeatTheFirstSegmentsOfAPull` in `internal/publisher/sequencer` is an expected failure.

@@ -88,8 +88,7 @@ func (s *Sequencer) prepareTakeover(previous *segment.Record, grant Grant, now t
 }
 
 // backdateBurst returns queue, unless some of it was read at once after a silence of over maxLag, as from a connection that
-// stayed open during a pause of the publisher. The same holds for several segments at the start of a resumed HLS run,
-// with which a pull begins. It then returns copies with the times at which a live encoder sent them.
+// stayed open during a pause of the publisher. It then returns copies with the times at which a live encoder sent them.
 func backdateBurst(queue []*queuedMedia, maxLag time.Duration) []*queuedMedia {
 	backdated, hasBurst := make([]*queuedMedia, len(queue)), false
 	for index, queued := range slices.Backward(queue) {
@@ -104,9 +103,7 @@ func backdateBurst(queue []*queuedMedia, maxLag time.Duration) []*queuedMedia {
 		if index > 0 { // An encoder that catches up had not sent the media before its predecessor.
 			backdated[index].IngestedAt = getLaterTime(backdated[index].IngestedAt, backdated[index-1].IngestedAt)
 		}
-		lag := queued.IngestedAt.Sub(backdated[index].IngestedAt)
-		startsResumedRun := index == 0 && queued.Run.isResumed && queued.Run.JoinParts == nil
-		hasBurst = hasBurst || lag > maxLag || startsResumedRun && lag > maxLag/2
+		hasBurst = hasBurst || queued.IngestedAt.Sub(backdated[index].IngestedAt) > maxLag
 	}
 	if hasBurst {
 		return backdated

@@ -16,3 +16,5 @@ With real processes, it takes an HLS encoder without dates whose second variant'
 **Limit.** By reading, a first upload that is over 10 s late, while all other variants are silent, still starts a run and can misalign variants without dates.
 
 **Test.** `TestDelayedFirstSegmentOfAVariantStartsNoRun` in `internal/ingest/hlspush`.
+
+An independent check found that the first version added a discontinuity if a first playlist was lost and the encoder restarted with continued numbers. Such a playlist no longer completes the first round (`TestRestartAfterALostFirstPlaylistGetsOneDiscontinuity`).

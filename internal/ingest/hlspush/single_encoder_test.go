@@ -3,6 +3,7 @@ package hlspush
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -43,13 +44,18 @@ func runScenarios(t *testing.T, scenarios map[string]encoderScenario) {
 	}
 }
 
-// TestRandomSingleEncoderKeepsTheInvariants runs seeded scenarios. knownSeeds show N295, N296 or N298.
+// TestRandomSingleEncoderKeepsTheInvariants runs seeded scenarios. knownSeeds has the invariants that N295, N296 or N298 breaks in each seed.
 func TestRandomSingleEncoderKeepsTheInvariants(t *testing.T) {
-	knownSeeds := []uint64{148, 481, 507, 704, 848, 932, 1174, 1239, 1607, 1831, 2055, 2168, 2485, 2549, 2599, 2842}
+	knownSeeds := map[uint64]string{
+		148: "[section]", 481: "[missing discontinuity]", 507: "[missing discontinuity]", 704: "[extra discontinuity]",
+		848: "[missing discontinuity]", 932: "[order parts section]", 1174: "[extra discontinuity]", 1239: "[body extra discontinuity]",
+		1607: "[body extra discontinuity]", 1831: "[parts]", 2055: "[body]", 2168: "[section]", 2485: "[body]",
+		2549: "[body extra discontinuity]", 2599: "[body]", 2842: "[body]",
+	}
 	for seed := range testutil.SelectByMode[uint64](100, 3000) {
 		scenario := drawEncoderScenario(seed)
-		if _, violations := scenario.findViolations(t); len(violations) > 0 && !slices.Contains(knownSeeds, seed) {
-			t.Errorf("seed %d: %q in %+v", seed, violations, scenario)
+		if _, violations := scenario.findViolations(t); fmt.Sprint(slices.Sorted(maps.Keys(violations))) != cmp.Or(knownSeeds[seed], "[]") {
+			t.Errorf("seed %d: expected the violations %q, got %q in %+v", seed, knownSeeds[seed], violations, scenario)
 		}
 	}
 }
@@ -203,4 +209,11 @@ func TestFirstSegmentKeepsItsSectionThroughAnImmediateRestart(t *testing.T) {
 	processes := listProcesses(8600, 1100, 8600)
 	processes[2].downtime = 70 * time.Millisecond
 	testutil.ExpectFailure(t, "N298", checkScenario(t, encoderScenario{section: "start", hasDates: true, processes: processes}))
+}
+
+func TestRestartAfterALostFirstPlaylistGetsOneDiscontinuity(t *testing.T) {
+	processes := listProcesses(1960, 8600)
+	processes[1].downtime = 1840 * time.Millisecond
+	testutil.Must(t, checkScenario(t, encoderScenario{renditionCount: 2, wrapCount: 4, numbering: "continued", keyInterval: 3, hasDates: true,
+		bodyDelay: -40 * time.Millisecond, processes: processes, faults: listFault(0, 0, "playlist", "abort", 500)}))
 }

@@ -12,3 +12,5 @@ Every response allows any origin.
 **Cost.** nginx verifies one name for all servers, so the two edges' certificates need a common one.
 
 **Test.** `TestSampleCachesShareCopiesAndSurviveAnEdge` in `test/routing`. The testers' script knew only one edge's placeholder, so it was rerun with the second substituted too.
+
+The adapted script also starts the HAProxy that the samples need. A second edge masks the crash, so it was also run with both of HAProxy's servers at the crashing edge, which is as strict as the original. Both runs pass.

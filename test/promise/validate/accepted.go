@@ -46,7 +46,7 @@ func validateAcceptedUploads(x *index, result *Result) {
 		reports, unfetched := x.listLossReports(track), x.listUnfetchedListings(track)
 		samples := slices.DeleteFunc(slices.Clone(x.PublisherSamples), func(sample history.PublisherSample) bool { return sample.Track != track })
 		for _, upload := range uploads {
-			before, after := findEnclosingSamples(samples, upload, max(upload.End, pulledAt[upload.Content]))
+			before, after := findEnclosingSamples(samples, upload, min(max(upload.End, pulledAt[upload.Content]), upload.End+2*history.SegmentDuration))
 			if x.hasStandby(track.Stream) && (before.Role != "active" || after.Role != "active") {
 				continue
 			}
@@ -69,7 +69,7 @@ func validateAcceptedUploads(x *index, result *Result) {
 }
 
 // findEnclosingSamples returns the last sample of upload's publisher before upload and the first after receivedAt.
-// A publisher receives a pulled segment only with its first request for it, which may follow its demotion.
+// A publisher receives a pulled segment only with its first request for it, which may follow its demotion by up to two segments.
 func findEnclosingSamples(samples []history.PublisherSample, upload *history.Upload, receivedAt time.Duration) (before, after history.PublisherSample) {
 	for _, sample := range samples {
 		switch {

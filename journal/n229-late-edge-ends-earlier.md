@@ -21,3 +21,5 @@ and treats the poll like a redirected one. `TestPollAfterATimedOutReloadGetsNoOl
 That takes two failures in one tier. Waiting for every parent was rejected by reading, because one paused parent would then delay each failover. Asking the previous edge was not tried, and cannot work once that edge has failed.
 
 **Tests.** `TestLateEdgeGivesAMovedViewerNoOlderPlaylist`, and the expected failure `TestPlaylistDoesNotMoveBackAtAnEdgeWhoseAnsweringParentIsLate`, in `internal/delivery`.
+
+The MSN that a held reload has shown is kept for each rendition. An independent check found that audio and video overwrote each other's (`TestPollOfEachRenditionAfterItsTimedOutReloadGetsNoOlderPlaylist`).

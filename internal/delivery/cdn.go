@@ -186,7 +186,7 @@ func (h *Handler) serveSharedMediaPlaylist(request *transport.Request, t *target
 	}
 	name, _ := findQueryValue(request.Query, formParameter)
 	formIndex := sharedForms[name]
-	if reload.isDelta {
+	if prepared.permitsDelta(reload.reloadDirectives) {
 		formIndex |= formDelta
 	}
 	return respond(newResponse(http.StatusOK, contentTypePlaylist, formatSharedLifetime(lifetime), prepared.forms[formIndex]().whole.Body()))

@@ -100,3 +100,11 @@ func TestCacheGets503ForAReloadFarAheadOfAnOverduePlaylist(t *testing.T) {
 	f.publishIngestedAt(110, f.now.Add(-20*time.Second))
 	f.start("/cdn/final/low/index.m3u8?_HLS_msn=131", cacheRequest).finishAfter(standardReloadTimeout*time.Second, 503)
 }
+
+func TestPollOfEachRenditionAfterItsTimedOutReloadGetsNoOlderPlaylist(t *testing.T) {
+	f, session := newAdoptingFixture(t)
+	f.get(session+"low/index.m3u8?_HLS_msn=121", 503)
+	f.get(session+"high/index.m3u8?_HLS_msn=121", 503)
+	f.get(session+"low/index.m3u8", 503)
+	f.get(session+"high/index.m3u8", 503)
+}

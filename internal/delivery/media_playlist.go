@@ -368,10 +368,15 @@ func (p *preparedWindow) computeHoldTime(request *transport.Request, targetDurat
 	return max(p.listedAt.Sub(request.ReceivedAt), 0) + time.Duration(targetDurationCount*float64(p.targetDuration))
 }
 
+// permitsDelta reports whether directives ask for a delta update, and their player has the entries that it skips. video.js
+// asks for one regardless after it returns to a pathway, and any player does when a backlog arrives.
+func (p *preparedWindow) permitsDelta(directives reloadDirectives) bool {
+	return directives.isDelta && (directives.msn == 0 || directives.msn+unskippedEntryCount > p.media.MSN)
+}
+
 func (p *preparedWindow) selectResponse(request *transport.Request, directives reloadDirectives) *transport.Response {
 	index := 0
-	// video.js asks for a delta even if it lacks the skipped entries, after it returns to a pathway.
-	if directives.isDelta && (directives.msn == 0 || directives.msn+unskippedEntryCount > p.media.MSN) {
+	if p.permitsDelta(directives) {
 		index |= formDelta
 	}
 	if acceptsGzip(request.AcceptEncoding) {

@@ -89,7 +89,20 @@ func recordSeenMSN(request *transport.Request, t *target, directives reloadDirec
 	if directives.hasPart && directives.partIndex == 0 {
 		msn-- // The player may have had only the parts of the previous segment.
 	}
-	t.session.Failover.SeenMSN.Store(&session.SeenMSN{Rendition: strings.Clone(t.rendition), MSN: msn, ExpiresAt: request.ReceivedAt.Add(seenMSNRetention)})
+	seen := session.SeenMSN{Rendition: strings.Clone(t.rendition), MSN: msn, ExpiresAt: request.ReceivedAt.Add(seenMSNRetention)}
+	for {
+		previous, updated := t.session.Failover.SeenMSNs.Load(), []session.SeenMSN{seen}
+		if previous != nil {
+			for _, other := range *previous {
+				if other.Rendition != seen.Rendition && request.ReceivedAt.Before(other.ExpiresAt) {
+					updated = append(updated, other)
+				}
+			}
+		}
+		if t.session.Failover.SeenMSNs.CompareAndSwap(previous, &updated) {
+			return
+		}
+	}
 }
 
 // precedesSeenMSN reports whether r does not block, and ends before the SeenMSN of t's session.
@@ -97,8 +110,10 @@ func (r *reload) precedesSeenMSN(t *target, now time.Time) bool {
 	if t.session == nil || r.msn != 0 {
 		return false
 	}
-	seen := t.session.Failover.SeenMSN.Load()
-	return seen != nil && seen.Rendition == t.rendition && r.end.msn < seen.MSN && now.Before(seen.ExpiresAt)
+	seenMSNs := t.session.Failover.SeenMSNs.Load()
+	return seenMSNs != nil && slices.ContainsFunc(*seenMSNs, func(seen session.SeenMSN) bool {
+		return seen.Rendition == t.rendition && r.end.msn < seen.MSN && now.Before(seen.ExpiresAt)
+	})
 }
 
 // waitForListedEnd returns true, and a result that holds request, while reload ends before the redirecting edge's playlist did,

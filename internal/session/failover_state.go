@@ -13,8 +13,8 @@ type FailoverState struct {
 	HasPartialWindow atomic.Bool
 	// BackupCheckedAt is when the node last checked that the session's backup edge follows its stream, in Unix seconds.
 	BackupCheckedAt atomic.Int64
-	// SeenMSN is nil unless a blocking reload of the session was ahead of this node's playlist.
-	SeenMSN atomic.Pointer[SeenMSN]
+	// SeenMSNs has one immutable entry for each rendition whose playlist a blocking reload of the session was ahead of, or is nil.
+	SeenMSNs atomic.Pointer[[]SeenMSN]
 }
 
 // SeenMSN is a segment that another edge has listed for the session.

@@ -12,9 +12,9 @@ default Shaka Player froze for 30 s. All occur with ea79850 too.
 Its playlist of an audio group now ends before a gap until three segments follow it, and then begins after it, as at a [jump of timestamps](k23-native-players-at-discontinuities.md). In one run each it froze for 1.6 s after the lost upload,
 and for 15.6 s at the outage of 15 s.
 
-**Limit.** Once an outage has outlasted the playlist, the player gets one gap entry. That was not run with the player.
+**Still open.** Once an outage has outlasted the playlist, the player gets one gap entry. After an outage of 37 s it stayed frozen in four of four runs of a second tester. No fix was tried.
 
-**Tests.** `TestGStreamerGetsNoGapOfAnAudioGroup` in `internal/delivery`, and `TestGStreamerPassesAGapInTheOnlyAudio` in `test/players` (long mode).
+**Tests.** `TestGStreamerGetsNoGapOfAnAudioGroup` and the expected failure `TestGStreamerGetsNoGapAfterAnAudioOutageOfAWholePlaylist` in `internal/delivery`, and `TestGStreamerPassesAGapInTheOnlyAudio` in `test/players` (long mode).
 
 ## video.js and Shaka Player: open
 

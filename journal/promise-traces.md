@@ -183,3 +183,17 @@ All 30 episodes ran once at 6277f03, on ten cores of a shared machine. Only the 
 | **Violated** `no-replay` | 1 | A takeover's first audio began 1.1 s before the start of the writer's last. That is [N281](n281-takeover-repeats-leading-audio.md) |
 | Missed `edge-crash-delay` | 2 | 2.59 s for a polling viewer's subtitles, against 2.5 s |
 | Missed `no-spurious-failover` | 7 | |
+
+Seed 27008's `published-or-reported` was [probably an error of the rule](lead-unreported-segments-at-a-fence.md).
+
+## Seeds 28001 to 28006 at full length
+
+Each ran once, on seven or eight cores of a shared machine: the first five at f8bbbb0, and the last at 5573b1c.
+
+| Seed | Result | Trace |
+|---|---|---|
+| 28001 | **Violated** `nothing-dropped` and `hint-is-listed` | One needless takeover, [N287](n287-slow-origin-replaces-healthy-writer.md) |
+| 28002, 28003 | Passed | |
+| 28004 | Missed `no-spurious-failover` once | Below a slow origin, a regional left its shield 0.2 s before that shield failed over |
+| 28005 | Missed `parent-fault-delay` | Up to 1.21 s instead of 1 s, while an edge drained in a rolling restart. Not traced further |
+| 28006 | **Violated** `six-seconds`, with about 7 s in one takeover, and missed four targets | All examples follow the start of a build on the same cores, after which the checker itself was not scheduled for up to 0.35 s. Probably starvation |

@@ -1,11 +1,13 @@
 package delivery
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 func TestGStreamerGetsNoGapOfAnAudioGroup(t *testing.T) {
@@ -36,4 +38,17 @@ func TestGStreamerGetsNoGapOfAnAudioGroup(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestGStreamerGetsNoGapAfterAnAudioOutageOfAWholePlaylist(t *testing.T) {
+	declaration := &segment.Multivariant{Entries: []segment.MultivariantEntry{{Tag: "EXT-X-MEDIA", Attributes: `TYPE=AUDIO,GROUP-ID="a",NAME="a"`, Rendition: "audio"}}}
+	var segments []*segment.Segment
+	for msn := range uint64(10) {
+		segments = append(segments, &segment.Segment{Record: segment.Record{MSN: msn, Kind: segment.KindGap, Duration: time.Second, Rendition: "audio", Multivariant: declaration}})
+	}
+	var violation error
+	if slices.ContainsFunc(avoidTimestampJumps(segments, false), isGap) {
+		violation = errors.New("the playlist lists a gap, at which the player stops")
+	}
+	testutil.ExpectFailure(t, "N324", violation)
 }

@@ -123,10 +123,14 @@ func (m *mirror) listsResource(entries []playlist.Entry, resource file) bool {
 	})
 }
 
+func isSegmentKey(key playlist.Attributes) bool {
+	return key.Get("METHOD") == "AES-128" && playlist.GetKeyFormat(key) == playlist.IdentityKeyFormat
+}
+
 // findSegmentKey returns the AES-128 key with which entry is encrypted, or the zero value if the pull fetches none.
 func (m *mirror) findSegmentKey(entry playlist.Entry) file {
 	for _, key := range entry.Keys {
-		if key.Get("METHOD") == "AES-128" && playlist.GetKeyFormat(key) == playlist.IdentityKeyFormat {
+		if isSegmentKey(key) {
 			if _, files := m.localizeResources(playlist.Entry{MSN: entry.MSN, Keys: []playlist.Attributes{key}}); len(files) > 0 {
 				return files[0]
 			}

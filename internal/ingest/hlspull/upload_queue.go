@@ -14,7 +14,7 @@ type segmentFile struct {
 	file
 	msn uint64
 	// key is the result of findRotatableKey.
-	key file
+	key rotatableKey
 }
 
 // queuedUpload is one step of a follower's output. Steps run in order, so a segment whose request is unanswered

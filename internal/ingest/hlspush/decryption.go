@@ -9,8 +9,13 @@ func IsWrongKey(key, body []byte) bool {
 	return err == nil && hasLastBlock(body) && measurePadding(block, body) == 0
 }
 
-// MayBeWrongKey is like IsWrongKey, but is also true for a padding of one byte, which 1 of 256 wrong keys gives.
-func MayBeWrongKey(key, body []byte) bool {
+// MayBeWrongKey is like IsWrongKey, but is also true for a padding of one byte, which 1 of 256 wrong keys gives,
+// unless body decrypts to the start of a segment with hexadecimalIV.
+func MayBeWrongKey(key []byte, hexadecimalIV string, body []byte) bool {
 	block, err := aes.NewCipher(key)
-	return err == nil && hasLastBlock(body) && measurePadding(block, body) <= 1
+	if err != nil || !hasLastBlock(body) {
+		return false
+	}
+	paddingSize := measurePadding(block, body)
+	return paddingSize == 0 || paddingSize == 1 && !startsWithMedia(block, hexadecimalIV, body)
 }

@@ -18,3 +18,4 @@ With real processes, it takes an HLS encoder without dates whose second variant'
 **Test.** `TestDelayedFirstSegmentOfAVariantStartsNoRun` in `internal/ingest/hlspush`.
 
 An independent check found that the first version added a discontinuity if a first playlist was lost and the encoder restarted with continued numbers. Such a playlist no longer completes the first round (`TestRestartAfterALostFirstPlaylistGetsOneDiscontinuity`).
+A tester found that the successor of an encoder that died in its first round joined the dead run. A multivariant playlist that is uploaded again after the siblings' last listing now rules that out (`TestSuccessorOfAnEncoderThatDiedInItsFirstRoundStartsARun`).

@@ -52,6 +52,8 @@ type Adapter struct {
 	// multivariant caches the result of getMultivariant, and isMultivariantUploaded tells where it came from.
 	multivariant           *segment.Multivariant
 	isMultivariantUploaded bool
+	// multivariantResentAt is the time of the last upload of a multivariant playlist that was not the first.
+	multivariantResentAt time.Time
 	// synthesisedSources are the sources of a synthesised multivariant.
 	synthesisedSources []*source
 
@@ -132,6 +134,9 @@ func ParsePlaylist(stream, path string, data []byte) (Playlist, error) {
 func (a *Adapter) CompletePlaylist(upload Upload, parsed Playlist, now time.Time) error {
 	a.files.finish(upload)
 	if parsed.multivariant != nil {
+		if a.uploaded != nil {
+			a.multivariantResentAt = now
+		}
 		a.receiveMultivariant(parsed.multivariant, now)
 		return a.advanceSources(now)
 	}

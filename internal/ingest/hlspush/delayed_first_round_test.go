@@ -26,3 +26,24 @@ func TestDelayedFirstSegmentOfAVariantStartsNoRun(t *testing.T) {
 		}
 	}
 }
+
+func TestSuccessorOfAnEncoderThatDiedInItsFirstRoundStartsARun(t *testing.T) {
+	f := newFixture(t)
+	dead := f.startEncoder("x", 0, "a", "b")
+	f.put("master.m3u8", dead.formatMultivariant())
+	dead.putBoth("a", 0)
+	f.advance(5 * time.Second)
+	e := f.startEncoder("y", 0, "a", "b")
+	f.put("master.m3u8", e.formatMultivariant())
+	for number := range 9 {
+		e.putBoth("b", number)
+		f.advance(400 * time.Millisecond)
+		e.putBoth("a", number)
+		f.advance(600 * time.Millisecond)
+	}
+	for _, number := range []string{"0", "1", "8"} {
+		if f.findPublished("a", "ya"+number).MSN != f.findPublished("b", "yb"+number).MSN {
+			t.Fatalf("expected one MSN for segment %s, got %s and %s", number, f.describe("a"), f.describe("b"))
+		}
+	}
+}

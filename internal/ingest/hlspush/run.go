@@ -147,7 +147,8 @@ func (a *Adapter) completesFirstRound(owner *source, current *history) bool {
 	isAlignable := current.startedAt.Sub(a.newestRun.startedAt) < maxArrivalError // See findSiblingStart.
 	return current.restart == nil && isAlignable && len(others) > 0 && !slices.ContainsFunc(others, func(other *source) bool {
 		sibling := other.getHistory()
-		return other.isEnded() || !sibling.process.multivariant.lists(owner.path) || !sibling.listsRunStart() ||
+		mayHaveRestarted := a.multivariantResentAt.After(other.listedAt)
+		return mayHaveRestarted || other.isEnded() || !sibling.process.multivariant.lists(owner.path) || !sibling.listsRunStart() ||
 			sibling.getLastNumber() > current.getLastNumber()+1 || sibling.getLastNumber() < current.firstListing.getFirstNumber() // A restart may continue the numbers.
 	})
 }

@@ -2,6 +2,9 @@ package players
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -40,13 +43,51 @@ func startLossyAudioBroadcast(t *testing.T) (live *broadcast, loseUpload func())
 }
 
 // checkPlaybackAfterFault plays live with kind, calls injectAudioFault, and returns an error if the player then freezes for over promisedDelay.
+// It fails the test unless the playlists advance after the fault, so that an expected failure does not cover a stopped relay.
 func checkPlaybackAfterFault(t *testing.T, live *broadcast, kind player, injectAudioFault func()) error {
 	viewers := startViewers(t, live.getJoinURL(), kind)
 	waitUntilPlaying(t, viewers)
 	faultTime := markEvent(viewers, "inject the fault")
 	injectAudioFault()
 	time.Sleep(audioFaultDuration)
-	return viewers[0].checkPlayback(faultTime, time.Now(), promisedDelay)
+	violation := viewers[0].checkPlayback(faultTime, time.Now(), promisedDelay)
+	waitUntilPlaylistsAdvance(t, live)
+	return violation
+}
+
+// waitUntilPlaylistsAdvance joins at live.home, and fails the test unless the first variant and every rendition list a new segment.
+func waitUntilPlaylistsAdvance(t *testing.T, live *broadcast) {
+	t.Helper()
+	var variants, renditions []playlistTag
+	testutil.WaitUntil(t, startTimeout, func() error {
+		response, err := live.client.FetchResponse(live.getJoinURL())
+		if err != nil {
+			return err
+		}
+		if variants, renditions = parseMultivariant(string(response.Body), response.URL); len(variants) == 0 || len(renditions) == 0 {
+			return fmt.Errorf("the join lists %d variants and %d renditions, expected at least one of each", len(variants), len(renditions))
+		}
+		return nil
+	})
+	initialEndURLs := map[string]string{}
+	testutil.WaitUntil(t, startTimeout, func() error {
+		var failures []error
+		for _, tag := range append(renditions, variants[0]) {
+			playlistURL := tag["URI"]
+			if playlistURL == "" {
+				continue // The variant contains this rendition.
+			}
+			segmentURLs, err := live.client.FetchURIs(playlistURL)
+			if err != nil {
+				return err
+			}
+			lastURL := segmentURLs[len(segmentURLs)-1]
+			if initialEndURLs[playlistURL] = cmp.Or(initialEndURLs[playlistURL], lastURL); initialEndURLs[playlistURL] == lastURL {
+				failures = append(failures, fmt.Errorf("%s still ends with %s", playlistURL, lastURL))
+			}
+		}
+		return errors.Join(failures...)
+	})
 }
 
 func TestVideoJSPassesAGapInTheOnlyAudio(t *testing.T) {

@@ -12,3 +12,7 @@ and a playlist that ends with a gap does not count. With 1 s segments the freeze
 **Failed attempt.** Counting the media that was appended during the stall took 16 s, because hls.js loads only after its periodic seek to the live edge.
 
 **Test.** `TestPlayerResumesAfterAPlaybackFailure` in `test/players`.
+
+**A gap in that fix,** found by another tester, which is also a model. If the encoder restarted with its audio in an audio group, the player reused its old multivariant playlist and played silent video for good.
+After such a stall it now tries one join, and reuses its session only if that join is refused or fails, in which case it stays silent. A decode error still needs no join. The join counts as a session, also for
+`jwt.max_sessions_per_subject`, and an edge that does not answer it prolongs the freeze by up to 5 s. `TestPlayerRestartsWhenAudioMovesToAGroup` covers an admitted and a refused join.

@@ -9,13 +9,13 @@ const MAXIMUM_UNLOADED_DURATION_COUNT = 2.5;
  * @param {Hls} hls
  * @param {HTMLVideoElement} video
  * @param {AbortSignal} signal Removes the listener from video.
- * @param {() => void} onFailure
+ * @param {(isStall: boolean) => void} onFailure
  */
 const detectPlaybackFailures = (hls, video, signal, onFailure) => {
   let previousEdgeSeconds = 0;
   let unloadedSeconds = 0;
-  video.addEventListener('error', () => video.error && onFailure(), { signal });
-  hls.on(Hls.Events.MEDIA_DETACHING, onFailure);
+  video.addEventListener('error', () => video.error && onFailure(false), { signal });
+  hls.on(Hls.Events.MEDIA_DETACHING, () => onFailure(false));
   // hls.js's own listener has run, and has started the request for the next fragment if it needs one.
   hls.on(Hls.Events.LEVEL_LOADED, (_event, { details }) => {
     const growthSeconds = Math.min(Math.max(details.edge - previousEdgeSeconds, 0), details.targetduration);
@@ -24,7 +24,7 @@ const detectPlaybackFailures = (hls, video, signal, onFailure) => {
     const isIdle = hls.inFlightFragments.main.state === 'IDLE' && !details.fragments.at(-1)?.gap;
     unloadedSeconds = isStalled && isIdle ? unloadedSeconds + growthSeconds : 0;
     if (unloadedSeconds > MAXIMUM_UNLOADED_DURATION_COUNT * details.targetduration) {
-      onFailure();
+      onFailure(true);
     }
   });
 };

@@ -183,12 +183,22 @@ class SegrelayPlayer {
         }
       } else if (session?.restartTime) {
         if (performance.now() >= session.restartTime) {
-          this.#startSession(session.join);
+          await this.#restartSession(session);
         }
       } else if (this.#needsJoin() && performance.now() - this.#sessionTime >= this.#getRejoinIntervalMs()) {
         delayMs = await this.#joinStream();
       }
       await sleep(delayMs);
+    }
+  }
+
+  /** @param {PlaybackSession} session Its join is reused unless a new one is needed and succeeds. */
+  async #restartSession(session) {
+    if (session.mayHaveLostTrack) {
+      await this.#joinStream();
+    }
+    if (this.#session === session) {
+      this.#startSession(session.join);
     }
   }
 
@@ -252,6 +262,8 @@ class SegrelayPlayer {
       if (this.#needsJoin()) {
         this.#startSession({ url: response.url, playlist, hasSession: response.headers.has('Segrelay-Session') });
       }
+    } else if (this.#session?.restartTime) {
+      return 0; // The restart reuses the session, which needs no admission.
     } else if (reason === 'invalid-jwt' && this.#session && !this.#session.hasFatalError) {
       this.#joinCondition = createCondition('unavailable'); // A session outlives its JWT, and this one is still retrying.
     } else if (DENIAL_MESSAGES.has(reason)) {

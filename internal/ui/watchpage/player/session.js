@@ -206,6 +206,8 @@ class PlaybackSession {
   failedOrigins = [];
   /** After a playback failure, when join should be played again with a new MediaSource; otherwise 0. */
   restartTime = 0;
+  /** Whether that failure suggests that the variant has lost a track, which only a new multivariant playlist can list elsewhere. */
+  mayHaveLostTrack = false;
 
   #video;
   #hasPlayed = false;
@@ -251,7 +253,7 @@ class PlaybackSession {
     const lifetime = new AbortController();
     this.hls.on(Hls.Events.DESTROYING, () => lifetime.abort());
     video.addEventListener('playing', () => { this.#hasPlayed = true; }, { signal: lifetime.signal });
-    detectPlaybackFailures(this.hls, video, lifetime.signal, () => this.#handlePlaybackFailure());
+    detectPlaybackFailures(this.hls, video, lifetime.signal, (isStall) => this.#handlePlaybackFailure(isStall));
     this.hls.attachMedia(video);
     this.hls.loadSource(join.url);
   }
@@ -341,9 +343,13 @@ class PlaybackSession {
     }
   }
 
-  /** A restart needs no admission and no valid JWT. If nothing has played, the multivariant playlist may be outdated, so it takes a new join. */
-  #handlePlaybackFailure() {
+  /**
+   * A restart needs no admission and no valid JWT. If nothing has played, the multivariant playlist may be outdated, so it takes a new join.
+   * @param {boolean} isStall
+   */
+  #handlePlaybackFailure(isStall) {
     this.hasFatalError = true;
+    this.mayHaveLostTrack ||= isStall;
     if (this.#hasPlayed) {
       // The delay lets the live edge move past the media that failed.
       this.restartTime ||= performance.now() + 1000 * (this.hls.latestLevelDetails?.targetduration ?? 0);

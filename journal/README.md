@@ -498,6 +498,9 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [N327: a restart of the publisher lost a rotated key, and its segments got the next one](n327-rotated-key-lost-in-restart.md)
 - [N328: a pull never fetched a key again that rotates under one name](n328-pull-keeps-rotated-key.md)
 - [N329: the previous broadcast's writer reports a loss when it joins the next as the standby](n329-previous-writer-reports-false-losses.md)
+- [N330: a cache's delta update skipped entries that the player never had](n330-shared-delta-skips-unseen-entries.md)
+- [N331: a resumed pull missed a key that rotated under one name while the publisher was down](n331-resumed-pull-misses-rotated-key.md)
+- [N332: a pull waited for a key that it already had](n332-pull-waits-for-key-that-it-holds.md)
 - [K1: one MSN named two segments when every holder was unreachable](k1-msn-used-twice.md)
 - [K2: saved segments got 404 after forks and below holes](k2-saved-segments-get-404.md)
 - [K3: a restarted edge listed only nine segments](k3-restarted-edge-lists-nine-segments.md)

@@ -188,7 +188,7 @@ Seed 27008's `published-or-reported` was [probably an error of the rule](lead-un
 
 ## Seeds 28001 to 28006 at full length
 
-Each ran once, on seven or eight cores of a shared machine: the first five at f8bbbb0, and the last at 5573b1c.
+They ran on seven or eight cores of a shared machine: the first five at f8bbbb0, and the last at 5573b1c.
 
 | Seed | Result | Trace |
 |---|---|---|

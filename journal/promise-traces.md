@@ -197,3 +197,4 @@ They ran on seven or eight cores of a shared machine: the first five at f8bbbb0,
 | 28004 | Missed `no-spurious-failover` once | Below a slow origin, a regional left its shield 0.2 s before that shield failed over |
 | 28005 | Missed `parent-fault-delay` | Up to 1.21 s instead of 1 s, while an edge drained in a rolling restart. Not traced further |
 | 28006 | **Violated** `six-seconds`, with about 7 s in one takeover, and missed four targets | All examples follow the start of a build on the same cores, after which the checker itself was not scheduled for up to 0.35 s. Probably starvation |
+| 28006 again, at 318627e on 11 cores of its own | Missed `join-stays-in-zone` and `refusal-has-cause` | Four joins within 3 s of a restart of the publisher, an origin and a shield. Not traced further. The takeover above passed |

@@ -577,6 +577,7 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [Lead: `congestion_control: BBR` passed `validate --name`, and the node then failed to start](lead-unknown-congestion-control.md)
 - [Lead: a variant without RESOLUTION counted as audio-only](lead-variant-without-resolution.md)
 - [Lead: a disabled edge admitted viewers through its own `/join`](lead-disabled-edge-admits-joins.md)
+- [Lead: the test of a returning address failed once](lead-flaky-address-move-test.md)
 - [Lead: the lag comparison with an edge of ea79850 counts as local lag](lead-lag-call-to-an-earlier-release.md)
 - [Lead: the redirect to a lower variant kept `segrelay-listed`](lead-listed-end-in-a-step-down.md)
 - [Lead: `saved_msn` is null for a withdrawn rendition](lead-saved-msn-of-withdrawn-rendition.md)

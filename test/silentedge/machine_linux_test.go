@@ -76,6 +76,24 @@ func (p pair) waitForOwners() {
 	}
 }
 
+// waitForTrackFile waits until the track file of the edge called name holds expected.
+func (p pair) waitForTrackFile(name, expected string, timeout time.Duration) {
+	p.t.Helper()
+	testutil.WaitUntil(p.t, timeout, func() error {
+		if content, err := os.ReadFile(filepath.Join(p.cluster.GetNode(name).DataDirectory, neighbor.TrackFileName)); string(content) != expected {
+			return fmt.Errorf("expected %q in the track file of %s, got %q and error %v", expected, name, content, err)
+		}
+		return nil
+	})
+}
+
+// waitUntilOwnerIsAvailable waits until the owner has its full priority, without which its keepalived rightly leaves
+// the addresses to the neighbor. An edge reports that only after an fsync, and not for 25 s after a pause of the machine.
+func (p pair) waitUntilOwnerIsAvailable() {
+	p.t.Helper()
+	p.waitForTrackFile("edge-1", "0\n", time.Minute)
+}
+
 func TestConnectionsOfALostMachineAreResetAndItsNeighborServesItsAddresses(t *testing.T) {
 	testutil.RunInParallel(t)
 	runWithPair(t, func(p pair) {
@@ -84,12 +102,7 @@ func TestConnectionsOfALostMachineAreResetAndItsNeighborServesItsAddresses(t *te
 		unaffected = append(unaffected, p.openConnections(p.owner, "edge-2")...)
 
 		// When the machine returns, it claims every address, but its edge has no media yet.
-		testutil.WaitUntil(t, waitTimeout, func() error {
-			if content, err := os.ReadFile(filepath.Join(p.cluster.GetNode("edge-1").DataDirectory, neighbor.TrackFileName)); string(content) != "1\n" {
-				return fmt.Errorf("expected the edge to report that it is unavailable, got %q and error %v", content, err)
-			}
-			return nil
-		})
+		p.waitForTrackFile("edge-1", "1\n", waitTimeout)
 		testutil.Must(t, errors.Join(p.owner.SetCut(false), p.owner.WaitForAddresses()))
 		time.Sleep(2 * time.Second) // The probes of the returned machine end.
 		for _, connection := range unaffected {
@@ -104,7 +117,9 @@ func TestConnectionsAreResetWhenAnAddressLeavesAHealthyMachineAndReturns(t *test
 	testutil.RunInParallel(t)
 	runWithPair(t, func(p pair) {
 		for range testutil.SelectByMode(1, 10) {
+			p.waitUntilOwnerIsAvailable()
 			p.requireReset(p.openConnections(p.owner, "edge-1"), func() error { return p.owner.SignalKeepalived(syscall.SIGSTOP) })
+			p.waitUntilOwnerIsAvailable()
 			// The owner never loses the address, so only the neighbor sees this move.
 			p.requireReset(p.openConnections(p.owner, "edge-2"), func() error { return p.owner.SignalKeepalived(syscall.SIGCONT) })
 			p.waitForOwners()

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/cdproto/network"
 	"github.com/chromedp/chromedp"
@@ -53,21 +54,25 @@ func openTab(t *testing.T, browser context.Context, pageURL string, observed *re
 }
 
 func newNetworkListener(observed *recording) func(event any) {
-	requestURLs := map[network.RequestID]string{}
+	requests := map[network.RequestID]browserRequest{}
 	responses := map[network.RequestID]*network.Response{}
 	return func(event any) {
 		switch event := event.(type) {
 		case *network.EventRequestWillBeSent:
 			if strings.HasPrefix(event.Request.URL, "http") {
-				requestURLs[event.RequestID] = event.Request.URL
+				requests[event.RequestID] = browserRequest{url: event.Request.URL, sentAt: time.UnixMicro(int64(event.WallTime * 1e6))}
 				observed.logf("GET %s", event.Request.URL)
 			}
 		case *network.EventResponseReceived:
 			responses[event.RequestID] = event.Response
+		case *network.EventDataReceived:
+			request := requests[event.RequestID]
+			request.bodyByteCount += event.DataLength
+			requests[event.RequestID] = request
 		case *network.EventLoadingFailed:
-			observed.logf("%s %s", event.ErrorText, requestURLs[event.RequestID])
+			observed.addFailedRequest(requests[event.RequestID], event.ErrorText)
 		case *network.EventLoadingFinished:
-			if response := responses[event.RequestID]; response != nil && requestURLs[event.RequestID] != "" {
+			if response := responses[event.RequestID]; response != nil && requests[event.RequestID].url != "" {
 				observed.logf("%d %s", response.Status, response.URL)
 				if response.Status < http.StatusMultipleChoices {
 					observed.addResponse(response.URL, response.Protocol)

@@ -42,6 +42,14 @@ type segmentReceipt struct {
 // isFrom reports whether the segment came from the edge at baseURL.
 func (r segmentReceipt) isFrom(baseURL string) bool { return strings.HasPrefix(r.url, baseURL+"/") }
 
+// browserRequest is a request of a browser. errorText is Chromium's network error, if it failed.
+type browserRequest struct {
+	url, errorText string
+	// failedAt is the time at which the test learned of the failure.
+	sentAt, failedAt time.Time
+	bodyByteCount    int64
+}
+
 // recording is everything observed of one player. It is safe for concurrent use.
 type recording struct {
 	player player
@@ -50,6 +58,8 @@ type recording struct {
 	samples  []positionSample
 	receipts []segmentReceipt
 	logLines []string
+	// lastFailedRequest is zero until a request has failed.
+	lastFailedRequest browserRequest
 }
 
 func (r *recording) addSample(sample positionSample) {
@@ -89,6 +99,20 @@ func (r *recording) addResponse(responseURL, protocol string) {
 		defer r.mutex.Unlock()
 		r.receipts = append(r.receipts, segmentReceipt{id, time.Now(), responseURL, protocol})
 	}
+}
+
+func (r *recording) addFailedRequest(request browserRequest, errorText string) {
+	r.logf("%s %s after %d bytes", errorText, request.url, request.bodyByteCount)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	request.errorText, request.failedAt = errorText, time.Now()
+	r.lastFailedRequest = request
+}
+
+func (r *recording) getLastFailedRequest() browserRequest {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.lastFailedRequest
 }
 
 func (r *recording) logf(format string, arguments ...any) {

@@ -17,19 +17,27 @@ import (
 var playersWithoutSettings = slices.Concat(defaultPlayers, []player{chromiumNative, ffmpeg, ffplay, mpv})
 
 // requireNoFreeze injects a fault at a random phase of the segment cycle, and requires that every viewer plays on.
-func requireNoFreeze(t *testing.T, live *broadcast, viewers []viewer, event string, inject func() error) {
+// It returns viewers without the one that N333 has ended, if any.
+func requireNoFreeze(t *testing.T, live *broadcast, viewers []viewer, event string, inject func() error) (remaining []viewer) {
 	t.Helper()
 	time.Sleep(rand.N(time.Second))
 	faultTime := markEvent(viewers, event)
 	t.Log(event)
 	testutil.Must(t, inject())
+	injectionEndTime := time.Now()
 	time.Sleep(observationDuration)
 	for _, observed := range viewers {
+		if violation := checkEndAtSegmentReset(observed, faultTime, injectionEndTime); violation != nil {
+			testutil.ExpectIntermittentFailure(t, "N333", violation)
+			continue
+		}
+		remaining = append(remaining, observed)
 		if observed.player.library != "" {
 			requireDelivery(t, live, observed, faultTime, maxHangDelay)
 		}
 		requirePlayback(t, observed, faultTime, maxSteadyFreeze)
 	}
+	return remaining
 }
 
 // The edge starts again one second after its watchdog has killed it, as under the packaged unit.
@@ -60,7 +68,7 @@ func TestDefaultPlayersDoNotFreezeWhenTheirEdgesAddressMoves(t *testing.T) {
 				live := startBroadcast(t, broadcastOptions{rack: &rack, hasWatchdog: true, usesTLS: true})
 				viewers := startViewers(t, live.getJoinURL(), playersWithoutSettings...)
 				waitUntilPlaying(t, viewers)
-				requireNoFreeze(t, live, viewers, "the fault begins", func() error { return setFault(rack, true) })
+				viewers = requireNoFreeze(t, live, viewers, "the fault begins", func() error { return setFault(rack, true) })
 				if testutil.IsLongMode() {
 					requireNoFreeze(t, live, viewers, "the fault ends", func() error { return setFault(rack, false) })
 				}

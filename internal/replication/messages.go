@@ -276,6 +276,9 @@ type UploadResponse struct {
 	// Reservations is set if the origin has stored a segment whose window does not fit in window.max_bytes. It holds
 	// the bytes that each stream has reserved, by which the publisher refuses the encoder's next segment of that size.
 	Reservations map[string]int64 `json:"reservations,omitzero"`
+	// LimitRefusal names the limit of streams or renditions that caused OutcomeUnavailable, if any. IsAtStreamLimit is true for the former.
+	LimitRefusal    string `json:"limit_refusal,omitempty"`
+	IsAtStreamLimit bool   `json:"stream_limit,omitempty"`
 }
 
 // IsOverBudget reports whether the origin has stored the segment without a reservation for it.

@@ -100,7 +100,7 @@ func (r *Replica) checkClaim(streamName string, claim replication.Claim, isCheck
 	r.detectIsolation(now)
 	stream := r.ensureStream(streamName, now)
 	if stream == nil {
-		return replication.ClaimResponse{Refusal: fmt.Sprintf("the origin holds its limit of %d streams", MaxStreams), IsAtStreamLimit: true}
+		return replication.ClaimResponse{Refusal: streamLimitRefusal, IsAtStreamLimit: true}
 	}
 	if stream.pendingGrantCount > 0 {
 		stream.lease.PostponeStart(now)
@@ -213,7 +213,7 @@ func (r *Replica) BeginGrant(streamName string) { r.streams[streamName].pendingG
 // EndGrant follows every BeginGrant. The claimant gets a whole silence timeout to deliver, or to repeat its claim.
 func (r *Replica) EndGrant(streamName string, claim replication.Claim, now time.Time) {
 	if stream := r.streams[streamName]; stream != nil && stream.progress.Epoch == claim.Epoch {
-		stream.pendingGrantCount--
+		stream.pendingGrantCount = max(stream.pendingGrantCount-1, 0) // ensureStream may have replaced the stream since BeginGrant.
 		stream.lease.PostponeStart(now)
 	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -14,6 +15,12 @@ import (
 
 // MaxStreams bounds the streams that an origin remembers.
 const MaxStreams = 1024
+
+// The refusals of a claim or an upload at MaxStreams and replication.MaxRenditions.
+var (
+	streamLimitRefusal    = fmt.Sprintf("the origin holds its limit of %d streams", MaxStreams)
+	renditionLimitRefusal = fmt.Sprintf("the origin holds its limit of %d renditions of the stream", replication.MaxRenditions)
+)
 
 // Options configure a Replica.
 type Options struct {
@@ -167,7 +174,11 @@ func (r *Replica) RestoreSegment(restored *segment.Segment, now time.Time) {
 func (r *Replica) AcceptUpload(header replication.UploadHeader, uploaded *segment.Segment, now time.Time) replication.UploadResponse {
 	response := replication.UploadResponse{Outcome: replication.OutcomeUnavailable, Incarnation: r.options.Incarnation}
 	stream := r.ensureStream(uploaded.Stream, now)
-	if stream == nil || !r.IsRecovered() {
+	if !r.IsRecovered() {
+		return response
+	}
+	if stream == nil { // A grant reserves no slot, so another stream may have taken the last one since.
+		response.LimitRefusal, response.IsAtStreamLimit = streamLimitRefusal, true
 		return response
 	}
 	r.mergeProgress(uploaded.Stream, stream, replication.Progress{Epoch: header.Epoch}, now)
@@ -183,7 +194,9 @@ func (r *Replica) AcceptUpload(header replication.UploadHeader, uploaded *segmen
 		if rendition.needs(replication.DescribeSegment(uploaded)) {
 			stream.uploadedAt, stream.uploader = now, header.Epoch.Publisher
 		}
-		response.Outcome = r.storeSegment(uploaded, now)
+		if response.Outcome = r.storeSegment(uploaded, now); response.Outcome == replication.OutcomeUnavailable {
+			response.LimitRefusal = renditionLimitRefusal
+		}
 		if response.Outcome == replication.OutcomeStored && r.ledger.Check(budget.Describe(uploaded)) != nil {
 			response.Reservations = r.ledger.ListReservations()
 		}

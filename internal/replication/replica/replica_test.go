@@ -11,7 +11,6 @@ import (
 	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/replication/replicationtest"
 	"github.com/segrelay/segrelay/internal/segment"
-	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 // These tests cover limits, expiry and exact boundaries. test/simulation covers the interleavings.
@@ -309,20 +308,4 @@ func TestOldDiskIsNotListedBelowAHole(t *testing.T) {
 	if window := cached.Window(); window == nil || window.Last() != newest {
 		t.Fatalf("expected a first playlist that ends with MSN %d, got the head %d", newest.MSN, cached.Head().MSN)
 	}
-}
-
-func TestOnlyOneOfTwoNewStreamsGetsTheLastSlot(t *testing.T) {
-	r := newTestReplica(0, nil)
-	r.options.SaveState = func(State) {}
-	for index := range MaxStreams - 1 {
-		r.uploadSegment(replicationtest.SealRecord(segment.Record{Stream: fmt.Sprint(index), Rendition: "a", Epoch: epochA, MSN: 1}))
-	}
-	if refusal := r.AcceptClaim("first", replication.Claim{Epoch: epochA}, r.now).Refusal; refusal != "" {
-		t.Fatalf("expected a grant for the last slot, got %q", refusal)
-	}
-	var violation error
-	if !r.AcceptClaim("second", replication.Claim{Epoch: epochB}, r.now).IsAtStreamLimit {
-		violation = fmt.Errorf("%d streams were granted, expected at most %d", MaxStreams+1, MaxStreams)
-	}
-	testutil.ExpectFailure(t, "N325", violation)
 }

@@ -156,6 +156,7 @@ func (w *Writer) acceptGrant(granted pendingGrant, now time.Time) {
 		}
 	}
 	w.epoch, w.isGranted, w.forcedUntil, w.standbyReason = granted.epoch, true, time.Time{}, ""
+	w.streamLimitError = nil
 	w.postponeExpiry(now)
 	w.sealed, w.clockMSN = replication.Position{}, 0
 	if w.skipsMSNs = granted.skipped != nil; w.skipsMSNs {

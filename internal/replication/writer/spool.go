@@ -20,6 +20,8 @@ type spooledRendition struct {
 	nextLossMSN uint64
 	// reportableMSN is above the replication.ClaimResponse.PublishedMSNs, which cover segments that no origin holds any longer.
 	reportableMSN uint64
+	// isLimitReported is true from the report that the origins have no room for the rendition until one stores a segment.
+	isLimitReported bool
 }
 
 // RestoreSegment adds a segment that an earlier process spooled.

@@ -23,6 +23,8 @@ type uploadQueue struct {
 	newestSent replication.Entry
 	// storedMSN belongs to the last upload that the origin stored.
 	storedMSN uint64
+	// isAtLimit is true if the origin's last answer had a replication.UploadResponse.LimitRefusal.
+	isAtLimit bool
 	partQueue
 }
 
@@ -182,6 +184,10 @@ func (w *Writer) FinishUpload(upload Upload, response *replication.UploadRespons
 	}
 	if rendition == nil {
 		return
+	}
+	if response != nil {
+		queue.isAtLimit = response.LimitRefusal != ""
+		w.observeUploadLimit(upload.Segment.Rendition, response, now)
 	}
 	if response != nil && response.Outcome == replication.OutcomeMissingParts {
 		queue.heldPartName = ""

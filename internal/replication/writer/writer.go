@@ -123,7 +123,7 @@ type Writer struct {
 	forcedUntil   time.Time
 	standbyReason string
 	pending       pendingGrant
-	// streamLimitError is set if the latest answer to a claim, at streamLimitAt, had IsAtStreamLimit.
+	// streamLimitError is set if the latest answer to a claim or an upload, at streamLimitAt, showed that no origin has room for the stream.
 	streamLimitError error
 	streamLimitAt    time.Time
 	closure          closureState

@@ -33,6 +33,7 @@ const (
 // replicator is the part of spool.Client that a Publisher uses.
 type replicator interface {
 	Claim(stream string) (spool.Grant, bool)
+	HasGrant(stream string) bool
 	WatchOrigins(stream string) spool.OriginState
 	IgnorePause(stream string)
 	ObserveSupply(stream, rendition string, duration time.Duration, audioVideoRenditions []string)

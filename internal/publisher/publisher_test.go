@@ -50,6 +50,11 @@ func (o *memoryOrigins) Claim(stream string) (spool.Grant, bool) {
 	return grant, !o.isFenced
 }
 
+func (o *memoryOrigins) HasGrant(stream string) bool {
+	_, isGranted := o.Claim(stream)
+	return isGranted
+}
+
 func (o *memoryOrigins) Publish(sealed *segment.Segment) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()

@@ -267,7 +267,9 @@ func (s *stream) advanceTimeline() (drafts []sequencer.Draft, problems []string)
 	}
 	s.timeline.IsMemoryScarce = s.publisher.heldBytes.Load() > maxHeldBytes/4*3
 	s.timeline.Tick(now)
-	if !s.awaitsBacklog(now) && (s.timeline.NeedsEpoch(now) || s.uploads.NeedsHeads(now)) {
+	switch {
+	case s.awaitsBacklog(now):
+	case s.timeline.NeedsEpoch(now) || s.uploads.NeedsHeads(now):
 		if grant, isGranted := s.publisher.replicator.Claim(s.name); isGranted {
 			s.uploads.ObserveGrant(grant, now)
 			s.packager.ObserveGrant(grant, now)
@@ -280,6 +282,8 @@ func (s *stream) advanceTimeline() (drafts []sequencer.Draft, problems []string)
 		} else {
 			s.timeline.Suspend(now)
 		}
+	case s.timeline.IsWriter() && !s.publisher.replicator.HasGrant(s.name):
+		s.timeline.Suspend(now) // A writer without media makes no claim, whose refusal would show its fence.
 	}
 	bufferedBytes := s.uploads.CountBufferedBytes() + s.timeline.CountQueuedBytes()
 	s.addHeldBytes(bufferedBytes - s.bufferedBytes)

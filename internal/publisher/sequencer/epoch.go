@@ -40,11 +40,13 @@ func (s *Sequencer) lacksAudioAndVideo() bool {
 	})
 }
 
-// Suspend records that the claim was refused. Queued media stays available for a takeover.
+// Suspend records that the claim was refused, or that the grant has ended. Queued media stays available for a takeover.
 func (s *Sequencer) Suspend(now time.Time) {
-	if s.isWriter {
-		s.isWriter, s.demotedAt = false, now
+	// After an end, an upload that is still in progress belongs to a broadcast that another publisher has started.
+	if s.isWriter && (s.end == nil || s.hasQueuedMedia()) {
+		s.demotedAt = now
 	}
+	s.isWriter = false
 	s.reportDemotions(now)
 }
 

@@ -239,6 +239,13 @@ func (c *Client) Claim(streamName string) (Grant, bool) {
 	return claimed.writer.GetGrant()
 }
 
+// HasGrant reports whether this publisher is the writer of a stream, and starts no claim.
+func (c *Client) HasGrant(streamName string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.streams[streamName] != nil && c.streams[streamName].writer.IsActive()
+}
+
 // ObserveSupply records that the encoder has supplied a segment of rendition with the given duration, whether
 // this publisher is active or not. audioVideoRenditions names the renditions that the encoder must supply.
 func (c *Client) ObserveSupply(streamName, rendition string, duration time.Duration, audioVideoRenditions []string) {

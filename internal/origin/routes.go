@@ -294,6 +294,8 @@ func (o *Origin) serveReport(w http.ResponseWriter, r *http.Request) {
 	response := protocol.ReportResponse{Reservations: o.replica.ListReservations(), OtherEncoderStreams: o.publishers.listOtherEncoderStreams(report.Publisher)}
 	response.RedundantSources = o.publishers.listRedundantSources(report.Publisher)
 	response.OpenStreams = o.publishers.listOpenStreams(report.Publisher, o.replica.ListOpenStreams())
+	o.replica.ObserveEndingStreams(report.Publisher, report.EndingStreams, time.Now())
+	response.EndingStreams = o.replica.ListEndingStreams()
 	o.replica.ObservePublisher(report.Publisher, report.Encoders, report.StreamsLackingParts, time.Now())
 	o.mu.Unlock()
 	writeJSON(w, response)

@@ -190,3 +190,13 @@ func (p *Publisher) listStreams() []*stream {
 	defer p.mu.Unlock()
 	return slices.Collect(maps.Values(p.streams))
 }
+
+// listEndingStreams returns protocol.Report.EndingStreams.
+func (p *Publisher) listEndingStreams() (names []string) {
+	for _, current := range p.listStreams() {
+		if current.hasEncoderEnded.Load() {
+			names = append(names, current.name)
+		}
+	}
+	return names
+}

@@ -164,12 +164,16 @@ func (s *Server) openPublisher(options Options, cluster *config.Cluster) (err er
 	problems := newProblemLog(options.Logger)
 	var outages originOutages
 	var origins atomic.Pointer[spool.Client] // The first report may precede the return of spool.Open.
+	var publisher atomic.Pointer[Publisher]
 	buildReport := func() protocol.Report {
 		report := problems.buildReport()
 		report.PublisherSettings = s.describeSettings()
 		report.RestartKeys = append(report.RestartKeys, problems.listRestartKeys()...)
 		if opened := origins.Load(); opened != nil {
 			report.UnreachableOrigins = outages.listUnreachable(opened.Origins(), time.Now())
+		}
+		if created := publisher.Load(); created != nil {
+			report.EndingStreams = created.listEndingStreams()
 		}
 		return report
 	}
@@ -186,6 +190,7 @@ func (s *Server) openPublisher(options Options, cluster *config.Cluster) (err er
 	if s.publisher, err = newPublisher(options, cluster, s.origins, problems, registry); err != nil {
 		s.origins.Close()
 	}
+	publisher.Store(s.publisher)
 	return err
 }
 

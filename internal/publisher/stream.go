@@ -50,6 +50,8 @@ type stream struct {
 	hasFailed atomic.Bool
 	// hasPanicked is true once recoverPanic has invalidated the fields that mu guards.
 	hasPanicked atomic.Bool
+	// hasEncoderEnded is true while the timeline withholds an encoder's end.
+	hasEncoderEnded atomic.Bool
 	// hasInput is true once the stream holds something. Until then it may be evicted, which closes evicted.
 	hasInput atomic.Bool
 	evicted  chan struct{}
@@ -288,7 +290,8 @@ func (s *stream) advanceTimeline() (drafts []sequencer.Draft, problems []string)
 	bufferedBytes := s.uploads.CountBufferedBytes() + s.timeline.CountQueuedBytes()
 	s.addHeldBytes(bufferedBytes - s.bufferedBytes)
 	s.bufferedBytes, s.hasPendingMedia = bufferedBytes, s.uploads.HasPendingEntries() || s.timeline.NeedsEpoch(now)
-	s.hasPendingEnd = s.timeline.HasPendingEnd(now)
+	s.hasPendingEnd = s.timeline.HasPendingEnd(now) || s.timeline.AwaitsWriterEnd()
+	s.hasEncoderEnded.Store(!s.timeline.GetEndTime().IsZero())
 	if revision, timeline := s.uploads.GetRevision(), s.timeline.TakeSnapshot(); revision != s.savedRevision || timeline != s.savedTimeline {
 		s.savedRevision, s.savedTimeline = revision, timeline
 		wakeup.Send(s.snapshotChanged)

@@ -14,6 +14,7 @@ import (
 //
 //   - An encoder's end is published by the publisher that wrote last or has replaced it since, once no other encoder supplies the stream.
 //   - A standby whose encoder ended with the writer's media keeps that end while the stream is open, and replaces a writer that is lost.
+//   - A standby whose encoder ended earlier adopts the end that a lost writer has reported to the origins.
 //   - An end stays due until an origin holds it in every rendition, or another publisher has continued the stream.
 //   - An operator's end discards the media of the runs that started before it, on every publisher, and only while it is
 //     the stream's newest record. An encoder's end discards nothing.
@@ -31,6 +32,8 @@ type ending struct {
 	EndGracePeriod time.Duration
 	// encoderEndedAt is the start of that period. It is zero while the encoder is live, and once the end is settled.
 	encoderEndedAt time.Time
+	// awaitsWriterEnd is true after that period while the encoder has not restarted, and another publisher keeps the stream open.
+	awaitsWriterEnd bool
 	// endRequestedAt is the time of the RequestEnd that waits for the epoch, or zero.
 	endRequestedAt time.Time
 	// end is nil unless the stream's newest known record is an end.
@@ -73,7 +76,7 @@ func (s *Sequencer) TakeSnapshot() Snapshot {
 // SetEncoderEnded starts the grace period after which the stream ends, or cancels it.
 func (s *Sequencer) SetEncoderEnded(hasEnded bool, now time.Time) {
 	if !hasEnded {
-		s.encoderEndedAt = time.Time{}
+		s.encoderEndedAt, s.awaitsWriterEnd = time.Time{}, false
 	} else if s.encoderEndedAt.IsZero() {
 		s.encoderEndedAt = now
 	}
@@ -105,6 +108,9 @@ func (s *Sequencer) HasPendingEnd(now time.Time) bool {
 	return !s.encoderEndedAt.IsZero() || s.end.isUnconfirmed() || s.isEndRequested(now)
 }
 
+// AwaitsWriterEnd reports whether the encoder has ended, and another publisher that may yet be lost keeps the stream open.
+func (s *Sequencer) AwaitsWriterEnd() bool { return s.awaitsWriterEnd }
+
 // GetEndTime returns when the grace period of the withheld end is over, or the zero time.
 func (s *Sequencer) GetEndTime() time.Time {
 	if s.encoderEndedAt.IsZero() {
@@ -115,7 +121,7 @@ func (s *Sequencer) GetEndTime() time.Time {
 
 // NeedsOriginState reports whether the caller should call ObserveOrigins before Tick.
 func (s *Sequencer) NeedsOriginState(now time.Time) bool {
-	return s.HasPendingEnd(now) || s.end != nil && s.IsSupplied(now)
+	return s.HasPendingEnd(now) || s.awaitsWriterEnd || s.end != nil && s.IsSupplied(now)
 }
 
 // ObserveOrigins records the state of the origins.
@@ -141,7 +147,10 @@ func (s *Sequencer) settleEnd(now time.Time) {
 	}
 	isPublished := s.IsEndPublished(now) && !s.hasQueuedMedia()
 	if s.isGracePeriodOver(now) && (isPublished || s.hasOtherWriter() && !s.IsSupplied(now) && !s.sharesEndWithWriter()) {
-		s.encoderEndedAt = time.Time{}
+		s.encoderEndedAt, s.awaitsWriterEnd = time.Time{}, !isPublished
+	}
+	if s.awaitsWriterEnd = s.awaitsWriterEnd && s.origins.IsOpen; s.awaitsWriterEnd && s.origins.IsWriterLost && s.origins.HasWriterEnded {
+		s.encoderEndedAt, s.awaitsWriterEnd = s.advancedAt, false // The writer's grace period began with its last delivery.
 	}
 }
 

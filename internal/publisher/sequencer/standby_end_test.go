@@ -1,14 +1,12 @@
 package sequencer
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/replication/writer"
 	"github.com/segrelay/segrelay/internal/segment"
-	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 // endAsStandby lets the encoder of a standby end, and grants it the stream after the grace period. The other publisher's last
@@ -71,22 +69,42 @@ func TestStandbyWithoutBacklogClaimsTheEndOfALostWriter(t *testing.T) {
 }
 
 func TestStandbyWhoseEncoderEndedFirstClaimsTheEndOfALostWriter(t *testing.T) {
-	// The writer's encoder ends 20 s after the standby's, and the writer is lost 10 s later.
-	f := newFixture(t)
-	f.offerTakeover(0)
-	f.EndGracePeriod = time.Minute
-	f.SetEncoderEnded(true, f.now)
-	violation := errors.New("the standby did not ask for the epoch within 40 s after the writer's grace period")
-	for second := 1; second <= 120; second++ {
-		f.now = f.now.Add(time.Second)
-		f.ObserveOrigins(writer.OriginState{
-			NewestEpoch: f.offer.Heads["a"].Epoch, NewestMSNs: map[string]uint64{"a": uint64(min(second, 20))}, IsOpen: true, IsWriterLost: second >= 30,
-		})
-		if f.Tick(f.now); f.NeedsEpoch(f.now) {
-			violation = nil
+	// Each time is in seconds after the end of the standby's encoder. The grace period is 60 s, and 0 means never.
+	for name, test := range map[string]struct{ lastDelivery, writerEndedAt, lostAt, restartedAt, expectedEndAt int }{
+		"the writer ends in the standby's grace period": {lastDelivery: 20, writerEndedAt: 21, lostAt: 30, expectedEndAt: 80},
+		"the writer ends long after it":                 {lastDelivery: 200, writerEndedAt: 201, lostAt: 210, expectedEndAt: 260},
+		"the loss is detected after the grace period":   {lastDelivery: 200, writerEndedAt: 201, lostAt: 264, expectedEndAt: 264},
+		"the writer is lost with a live encoder":        {lastDelivery: 200, lostAt: 205},
+		"the writer is not lost":                        {lastDelivery: 200, writerEndedAt: 201},
+		"the standby's encoder has restarted":           {lastDelivery: 200, writerEndedAt: 201, lostAt: 210, restartedAt: 100},
+	} {
+		f := newFixture(t)
+		f.offerTakeover(0)
+		f.EndGracePeriod = time.Minute
+		f.SetEncoderEnded(true, f.now)
+		actualEndAt := 0
+		for second := 1; second <= 400 && actualEndAt == 0; second++ {
+			if f.now = f.now.Add(time.Second); second == test.restartedAt {
+				f.SetEncoderEnded(false, f.now)
+			}
+			if f.NeedsOriginState(f.now) {
+				f.ObserveOrigins(writer.OriginState{
+					NewestEpoch: f.offer.Heads["a"].Epoch, NewestMSNs: map[string]uint64{"a": uint64(min(second, test.lastDelivery))}, IsOpen: true,
+					IsWriterLost: test.lostAt > 0 && second >= test.lostAt, HasWriterEnded: test.writerEndedAt > 0 && second >= test.writerEndedAt,
+				})
+			}
+			if f.Tick(f.now); !f.NeedsEpoch(f.now) {
+				continue
+			}
+			actualEndAt = second
+			if drafts := f.Seal(f.offer, f.now); len(drafts) != 1 || drafts[0].Record.Kind != segment.KindEnd {
+				t.Errorf("%s: expected one end record after the claim, got %+v", name, drafts)
+			}
+		}
+		if actualEndAt != test.expectedEndAt {
+			t.Errorf("%s: expected %+v, got a claim at %d s", name, test, actualEndAt)
 		}
 	}
-	testutil.ExpectFailure(t, "N269", violation)
 }
 
 func TestPreviousBroadcastsWriterReportsNoLossAsTheNextStandby(t *testing.T) {

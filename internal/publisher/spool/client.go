@@ -114,7 +114,7 @@ type Client struct {
 	reservedAt map[[2]string]time.Time
 }
 
-// originLink is the connection to one origin. Client.mu guards status, reservations, otherEncoderStreams and openStreams.
+// originLink is the connection to one origin. Client.mu guards status, reservations, otherEncoderStreams, openStreams and endingStreams.
 type originLink struct {
 	*protocol.Connection
 	Origin
@@ -124,6 +124,8 @@ type originLink struct {
 	otherEncoderStreams []string
 	// openStreams is the protocol.ReportResponse.OpenStreams of the last answer.
 	openStreams map[string]bool
+	// endingStreams is the protocol.ReportResponse.EndingStreams of the last report, and empty if that failed.
+	endingStreams []string
 	// redundantSources is from the last answer to a report. Client.mu guards it.
 	redundantSources []protocol.RedundantSource
 	// reportConnection is separate, because a report would wait behind the uploads on a slow link.

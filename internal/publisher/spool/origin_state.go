@@ -23,6 +23,7 @@ func (c *Client) WatchOrigins(streamName string) OriginState {
 	})
 	lostCount := 0
 	for _, origin := range c.origins {
+		state.HasWriterEnded = state.HasWriterEnded || slices.Contains(origin.endingStreams, streamName)
 		isWriterReporting, isOpen := origin.openStreams[streamName]
 		if state.IsOpen = state.IsOpen || isOpen; origin.status.Reachable && isOpen && !isWriterReporting {
 			lostCount++

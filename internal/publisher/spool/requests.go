@@ -205,6 +205,7 @@ func (c *Client) sendReports(origin *originLink) {
 		} else if slices.ContainsFunc(c.origins, func(other *originLink) bool { return other != origin && other.status.Reachable }) {
 			origin.reservations, origin.redundantSources, origin.openStreams = nil, nil, nil
 		}
+		origin.endingStreams = response.EndingStreams
 		c.refreshLedger()
 		c.updateOtherEncoders(origin, response.OtherEncoderStreams, err == nil)
 		previous := origin.status

@@ -76,6 +76,8 @@ type ReportResponse struct {
 	OtherEncoderStreams []string `json:"other_encoder_streams,omitempty"`
 	// OpenStreams holds each stream that another publisher wrote last and has not ended. The value is true while that publisher reports.
 	OpenStreams map[string]bool `json:"open_streams,omitempty"`
+	// EndingStreams names the streams whose writer last reported them in Report.EndingStreams, and has delivered nothing since.
+	EndingStreams []string `json:"ending_streams,omitempty"`
 	// RedundantSources holds the other sources of the publisher's streams. The publisher returns them in its reports.
 	RedundantSources []RedundantSource `json:"redundant_sources,omitempty"`
 }
@@ -112,6 +114,8 @@ type Report struct {
 	RedundantSources []RedundantSource `json:"redundant_sources,omitempty"`
 	// RenditionsWithoutMap names, by stream, the audio and video renditions whose last media had no initialization section.
 	RenditionsWithoutMap map[string][]string `json:"renditions_without_map,omitempty"`
+	// EndingStreams names the streams whose encoder has ended, while the publisher withholds that end.
+	EndingStreams []string `json:"ending_streams,omitempty"`
 	// StreamsLackingParts names the streams of which another origin may have listed parts that the receiver lacks.
 	StreamsLackingParts []string `json:"streams_lacking_parts,omitempty"`
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/segment"
@@ -120,4 +121,28 @@ func (r *Replica) ListOpenStreams() map[string]segment.Epoch {
 		}
 	}
 	return epochs
+}
+
+// ObserveEndingStreams records the protocol.Report.EndingStreams of the process named publisher, for the streams that it wrote last.
+func (r *Replica) ObserveEndingStreams(publisher string, streamNames []string, now time.Time) {
+	publisherID := segment.Epoch{Publisher: publisher}.GetPublisherID()
+	for name, epoch := range r.ListOpenStreams() {
+		if epoch.GetPublisherID() != publisherID {
+			continue
+		}
+		if r.streams[name].endReportedAt = now; !slices.Contains(streamNames, name) {
+			r.streams[name].endReportedAt = time.Time{}
+		}
+	}
+}
+
+// ListEndingStreams returns the names of the streams whose writer has reported its encoder's end, and has delivered nothing since.
+func (r *Replica) ListEndingStreams() (names []string) {
+	for name, stream := range r.streams {
+		if stream.endReportedAt.After(stream.deliveredAt) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
 }

@@ -85,6 +85,8 @@ type replicaStream struct {
 	// uploadedAt is when a writer last uploaded a segment that this origin lacked, whatever its MSN.
 	// reportedAt is when the writer's process was last heard.
 	uploadedAt, reportedAt time.Time
+	// endReportedAt is when the writer reported that its encoder has ended. It is zero if its last report did not say so.
+	endReportedAt time.Time
 	// uploader is the segment.Epoch.Publisher of that upload's request.
 	uploader string
 	// liveAt is the last uploadedAt after which the process named uploader was heard, or zero. A restarted

@@ -21,6 +21,8 @@ type OriginState struct {
 	// IsOpen is true if another publisher wrote last and has not ended the stream. IsWriterLost is true if every origin
 	// answers, and lacks that publisher's reports. The Writer's owner sets both.
 	IsOpen, IsWriterLost bool
+	// HasWriterEnded is true if an origin knows that the last writer's encoder has ended. The Writer's owner sets it.
+	HasWriterEnded bool
 }
 
 // WatchOrigins returns the state of the origins, and postpones the time at which ExpireSpool finds the stream idle.

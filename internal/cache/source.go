@@ -30,6 +30,8 @@ type LiveStatus struct {
 	LacksOrigin bool
 	// IsOriginUnconfirmed is also true if every path to an origin has a node of an earlier release, which may have lost it.
 	IsOriginUnconfirmed bool
+	// IsOriginCutOff is true on an origin that cannot tell which streams and segments exist on other nodes.
+	IsOriginCutOff bool
 	// NewSegmentAt is when a parent last announced a new segment.
 	NewSegmentAt time.Time
 	Fault        Fault

@@ -203,7 +203,7 @@ func (h *Handler) waitForSegment(request *transport.Request, t *target, msn uint
 		return h.waitOrRefuse(request, changed, missTimeout, reasonCatchingUp, now)
 	case t.session != nil && h.isLaggingFor(t) && readClaims(t.token).backup != 0 && h.canRedirect() && h.router.HasSessionRoom():
 		return h.refuseIfLagIsLocal(request, t, changed, now)
-	case state == cache.StateIsolated:
+	case state == cache.StateIsolated, rendition == nil && source.GetLiveStatus().IsOriginCutOff:
 		return h.waitOrRefuse(request, changed, speculativeTimeout, reasonIsolated, now)
 	case rendition != nil && holdsOtherSegment(rendition, t.fileName):
 		return h.waitOrRefuse(request, changed, speculativeTimeout, h.chooseMissReason(t, rendition, now), now)

@@ -257,6 +257,9 @@ func (h *Handler) waitOrRefuse(request *transport.Request, changed <-chan struct
 	if deadline := request.ReceivedAt.Add(timeout); now.Before(deadline) {
 		return transport.Result{Wait: changed, Deadline: deadline}
 	}
+	if (cause == reasonNotFound || cause == reasonUnknownStream) && h.options.Source.GetLiveStatus().IsOriginCutOff {
+		cause = reasonIsolated
+	}
 	return h.refuse(request, cause, now)
 }
 

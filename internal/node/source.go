@@ -23,7 +23,9 @@ func (o *originRole) StreamState(string) cache.State { return o.State() }
 func (o *originRole) IsAnnounced(string, string, uint64) bool { return false }
 
 // GetLiveStatus implements source. An origin follows no stream.
-func (o *originRole) GetLiveStatus() cache.LiveStatus { return cache.LiveStatus{} }
+func (o *originRole) GetLiveStatus() cache.LiveStatus {
+	return cache.LiveStatus{IsOriginCutOff: o.IsCutOff()}
+}
 
 // SetLocalFault implements source. An origin has no fault above it.
 func (o *originRole) SetLocalFault(cache.Fault) {}

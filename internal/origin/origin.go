@@ -84,6 +84,7 @@ type Origin struct {
 	stage         atomic.Int32
 	hasRepairs    atomic.Bool
 	isSynced      atomic.Bool
+	isCutOff      atomic.Bool
 	rejectedCount atomic.Uint64
 	// changed signals a change of an inventory or the end of a repair.
 	changed cache.Notifier
@@ -211,6 +212,7 @@ func (o *Origin) update(event func(now time.Time)) {
 			o.group.Go(func() { o.fetchRepair(holder, repair) })
 		}
 	}
+	o.isCutOff.Store(o.replica.IsCutOff(now))
 	o.hasRepairs.Store(o.replica.CountPendingRepairs() > 0)
 	if o.replica.Version() != version || o.replica.CountPendingRepairs() != repairCount {
 		o.changed.Notify()

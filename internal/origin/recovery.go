@@ -119,6 +119,9 @@ func (o *Origin) Fetch(stream, rendition string, msn uint64) bool {
 	return o.replica.MayReceive(stream, rendition, msn)
 }
 
+// IsCutOff returns replica.Replica.IsCutOff as of the last event or tick. It takes no lock.
+func (o *Origin) IsCutOff() bool { return o.isCutOff.Load() }
+
 // BuildCatalog implements peer.Source.
 func (o *Origin) BuildCatalog() peer.Catalog {
 	// The lock keeps a copy from ending between the two steps. Without copies, it would only delay uploads.

@@ -70,6 +70,8 @@ type Replica struct {
 	// peerUpdatedAt holds the time of each peer's last update. observingSince is the end of the last pause or isolation.
 	peerUpdatedAt  map[string]time.Time
 	observingSince time.Time
+	// isolationEndedAt is the time of the first message after the last isolation.
+	isolationEndedAt time.Time
 	recovery
 }
 

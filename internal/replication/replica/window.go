@@ -91,8 +91,20 @@ func (r *Replica) detectIsolation(now time.Time) {
 	}
 	if now.Sub(r.contactedAt) > isolationThreshold {
 		r.restartLeases(r.contactedAt, now)
+		r.isolationEndedAt = now
 	}
 	r.contactedAt = now
+}
+
+// IsCutOff reports whether this origin hears neither a peer nor a publisher, or has just left that state and awaits a
+// peer's update. Other nodes may then list streams and records of which it knows nothing.
+func (r *Replica) IsCutOff(now time.Time) bool {
+	for _, updatedAt := range r.peerUpdatedAt {
+		if now.Sub(r.contactedAt) > isolationThreshold || updatedAt.Before(r.isolationEndedAt) && now.Sub(r.isolationEndedAt) < silentPeerTimeout {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *Replica) restartLeases(unobservedSince, now time.Time) {

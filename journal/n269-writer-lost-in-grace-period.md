@@ -1,4 +1,4 @@
-# N269: a stream never ends if its writer is lost during the grace period
+# N269: a stream never ended if its writer was lost during the grace period
 
 **Found by** independent testers, which are models.
 
@@ -14,8 +14,14 @@ The first version needed only the origins that answered. A tester showed that a 
 With real processes, the playlists ended 60 to 64 s after the encoders with the default grace period, and at most 5 s late with one of 15 s, for a killed, a paused and an ea79850 writer. Without a fault, the standby made no takeover.
 Origins of ea79850 omit the field, so the standby behaves as before until both are upgraded. A normal end was checked with them.
 
-**Still open.** If the standby's encoder ended more than 2.5 segment durations plus 1 s before the writer's, nobody knows that the writer's has ended too. A writer that is lost during a broadcast looks the same, and must not end it.
-The same holds while an origin is unreachable. The origins would have to store the writer's pending end, which was not tried.
+**A standby whose encoder ended first.** If that was more than 2.5 segment durations plus 1 s before the writer's, nobody knew that the writer's had ended too. A publisher now names its withheld ends in the optional field `ending_streams` of its reports.
+An origin remembers that of a stream's writer until the writer withdraws it or delivers again, and passes it on. The standby keeps watching an open stream after its own grace period, and adopts the end of a lost writer, counted from the last delivery.
 
-**Tests.** `TestStandbyThatReplacesTheWriterPublishesTheirCommonEnd`, `TestStandbyWithoutBacklogClaimsTheEndOfALostWriter`, and the expected failure `TestStandbyWhoseEncoderEndedFirstClaimsTheEndOfALostWriter`, in `internal/publisher/sequencer`;
-`TestStandbyLearnsWhetherTheStreamIsOpenAndItsWriterLost` in `internal/origin`.
+With real processes, a grace period of 10 s and encoders that ended 16 s apart, the playlist ended after 12 s. It did not end without the fix, or when the writer was killed with a live encoder. Without a fault, the standby made no takeover.
+
+**Limits.** While an origin is unreachable, the end waits for its return or for `stream end`. The standby cannot tell a lost writer and a failed origin from a split network in which that writer's encoder has restarted, and no player resumes after an end.
+The end is also unknown if the writer is lost before its next report, which takes up to 1 s, if both origins restart, or if the standby restarts after its own grace period.
+
+**Tests.** `TestStandbyThatReplacesTheWriterPublishesTheirCommonEnd`, `TestStandbyWithoutBacklogClaimsTheEndOfALostWriter` and `TestStandbyWhoseEncoderEndedFirstClaimsTheEndOfALostWriter` in `internal/publisher/sequencer`;
+`TestStreamIsReportedAsEndingDuringItsGracePeriod` in `internal/publisher`; `TestReportedEndLastsUntilTheWriterWithdrawsItOrDelivers` in `internal/replication/replica`;
+`TestStandbyLearnsWhetherTheStreamIsOpenAndItsWriterLost` and `TestStandbyLearnsTheEndThatALostWriterHasReported` in `internal/origin`.

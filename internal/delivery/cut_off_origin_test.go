@@ -19,9 +19,7 @@ func TestOriginThatIsCutOffAnswers503ForWhatOthersMayList(t *testing.T) {
 				target = "/live/new/master.m3u8"
 			}
 			f.get(target, 404)
-			source := &faultySource{fakeSource: f.source}
-			source.status.Store(&cache.LiveStatus{IsOriginCutOff: true})
-			f.handler.options.Source = source
+			f.useFaultySource(cache.LiveStatus{IsOriginCutOff: true})
 			f.get(target, 503)
 		})
 	}

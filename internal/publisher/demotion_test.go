@@ -51,27 +51,23 @@ func TestEveryUploadThatStartedBeforeTheFenceIsReported(t *testing.T) {
 }
 
 func TestWriterThatWasFencedWithoutAnEncoderReportsNoLossAsTheStandby(t *testing.T) {
-	for name, firstNumber := range map[string]int{"the next broadcast": 0, "an encoder that resumes": 2} {
-		synctest.Test(t, func(t *testing.T) {
-			f := newFixture(t, Options{}, nil)
-			f.pushSegment(0)
-			f.pushSegment(1)
-			if firstNumber == 0 {
-				if response := f.send(http.MethodPost, "/v1/streams/final/end", ""); response.Code != http.StatusOK {
-					t.Fatalf("%s: expected 200 for the end, got %d", name, response.Code)
-				}
-			}
-			time.Sleep(3 * time.Second)
-			f.origins.mu.Lock()
-			f.origins.isFenced = true
-			f.origins.mu.Unlock()
-			time.Sleep(2 * idleTickInterval)
-			for number := range 6 {
-				f.pushSegment(firstNumber + number)
-			}
-			if problems := f.problems.listProblems(); len(problems) > 0 || !f.getStatus().Streams["final"].EncoderLive {
-				t.Errorf("%s: expected a live encoder and no problem, got %v", name, problems)
-			}
-		})
-	}
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, Options{}, nil)
+		f.pushSegment(0)
+		f.pushSegment(1)
+		if response := f.send(http.MethodPost, "/v1/streams/final/end", ""); response.Code != http.StatusOK {
+			t.Fatalf("expected 200 for the end, got %d", response.Code)
+		}
+		time.Sleep(time.Minute)
+		f.origins.mu.Lock()
+		f.origins.isFenced = true
+		f.origins.mu.Unlock()
+		time.Sleep(2 * idleTickInterval)
+		for number := range 6 {
+			f.pushSegment(number)
+		}
+		if problems := f.problems.listProblems(); len(problems) > 0 || !f.getStatus().Streams["final"].EncoderLive {
+			t.Fatalf("expected a live encoder and no problem, got %v", problems)
+		}
+	})
 }

@@ -66,7 +66,7 @@ func (w *testWriter) uploadSpool(now time.Time, originIndexes ...int) {
 	}
 }
 
-func TestStreamThatLosesTheLastSlotAfterItsGrantIsRefusedAndReported(t *testing.T) {
+func TestOnlyOneOfTwoNewStreamsGetsTheLastSlot(t *testing.T) {
 	for name, originIndexes := range map[string][]int{"both origins answer": {0, 1}, "one origin is down": {1}} {
 		origins := []*testReplica{newFilledReplica(MaxStreams-1, 1), newFilledReplica(MaxStreams-1, 1)}
 		first, second := newGrantedWriter(t, "first", origins...), newGrantedWriter(t, "second", origins...)

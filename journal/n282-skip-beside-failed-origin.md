@@ -6,7 +6,16 @@
 
 **Cause.** It is the cost of [K1's fix](k1-msn-used-twice.md). The failed origin may have listed segments that the slow writer has not delivered to the other within its wait of 1.5 s, so the grant skips their MSNs. The test predates that rule, and requires a continuous playlist.
 
-**Open.** Without the skip one MSN could name two segments, and a longer wait adds to the stall. No other fix was tried.
+**Not fixable.** The remaining origin gets the same messages whether or not an upload to the failed origin was completed and listed. The writer does not know either, because the answer is lost with that origin.
+The only reachable copy is behind the slow link, whose delay has no bound. That leaves three choices, and the first two were tried in `test/simulation`:
+
+| The remaining origin | Result |
+|---|---|
+| Continues at its own head | Two shields list different records under one MSN, which breaks P3 |
+| Waits for the writer's copies | A shield's newest segment gets older than 6 s, which breaks P5 |
+| Skips the MSNs after 1.5 s | Numbers jump, and no media is lost |
+
+`TestBothAlternativesToASkipBesideAFailedOriginBreakAPromise` keeps the first two as planted faults. This shows that some skip is necessary, not that the present one is the shortest or the rarest possible.
 
 **Test.** In the cases with a failed origin, that test of `test/durability` marks the skip as an intermittent expected failure. It accepts the skip only if the origin has logged a grant with `skips_msns=true`,
 and the playlists start at most 37 MSNs for each such epoch above the slow writer's last. Its other assertions, and the case with healthy origins, are unchanged.

@@ -330,6 +330,8 @@ func (o *originProcess) serveClaim(claim replication.Claim, reply func(*replicat
 
 func (o *originProcess) decideClaim(claim replication.Claim, reply func(*replication.ClaimResponse)) {
 	claim.IsForced = claim.IsForced || o.cluster.plantedFault == plantNoSilenceTimeout
+	claim.IsCorroborated = claim.IsCorroborated || o.cluster.plantedFault == plantFailedOriginIgnored
+	claim.AcceptsSkips = claim.AcceptsSkips && o.cluster.plantedFault != plantSlowCopiesAwaited
 	if o.cluster.plantedFault == plantLateClaimForced && o.replica.CheckClaim(streamName, claim, o.now()).Refusal == "" {
 		claim = replication.Claim{Epoch: claim.Epoch, IsForced: true}
 	}

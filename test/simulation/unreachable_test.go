@@ -9,6 +9,8 @@ import (
 const (
 	plantReachabilityIgnored    plantedFault = "announcements keep the lease of a writer whose segments reach no shield"
 	plantUnreachablePathIgnored plantedFault = "a new writer uses the MSNs that only unreachable nodes hold"
+	plantFailedOriginIgnored    plantedFault = "a new writer uses the MSNs that a failed origin may have listed"
+	plantSlowCopiesAwaited      plantedFault = "an origin waits for the slow writer to upload what a failed origin may have listed"
 
 	// maxViewerLag is the promised bound with one failed node per tier.
 	maxViewerLag = 6 * time.Second
@@ -25,6 +27,11 @@ func TestOriginLossBesideASlowLinkSchedules(t *testing.T) {
 func TestPlantedReachabilityFaultsAreDetected(t *testing.T) {
 	requireDetection(t, selectSlowSite, map[plantedFault]invariant{plantReachabilityIgnored: invariantFreshness})
 	requireDetection(t, selectUnreachablePath, map[plantedFault]invariant{plantUnreachablePathIgnored: invariantNoFork})
+}
+
+// Without the skip of MSNs, the remaining origin can only continue at its own head or wait for the writer.
+func TestBothAlternativesToASkipBesideAFailedOriginBreakAPromise(t *testing.T) {
+	requireDetection(t, selectOriginLossBesideSlowLink, map[plantedFault]invariant{plantFailedOriginIgnored: invariantNoFork, plantSlowCopiesAwaited: invariantFreshness})
 }
 
 // selectSlowSite limits the uplink of the writer and one origin, so that messages pass it and segments fall behind.

@@ -6,10 +6,26 @@
 
 **Cause.** A follower fetched each key URI once, until the next discontinuity.
 
-**Fix.** Unless a segment's padding confirms the follower's copy of its AES-128 key, the follower fetches the key again, and uploads it before the segment if it has changed. Until some key has decrypted a segment, a changed file is ignored, because one that only players parse may differ in each response.
+**Fix.** The follower keeps the last 16 versions that it has fetched.
 
-**Cost.** One more request before the upload of a segment that does not confirm its key: each one with a key that only players parse, and, until N332, one in 16 of those that are not MPEG-TS.
+| Case | Rule |
+|---|---|
+| The uploaded AES-128 key does not decrypt a segment | The follower uploads the version that does, and fetches the key again if it has none |
+| The origin overwrites a key before it lists that key's first segment | After the first rotation, the follower requests the key after each segment, in the background. A new stream whose key does not decrypt the newest segment keeps that version, and tests it on the next two segments before it starts |
+| No version decrypts a segment | The segment is withheld and reported, and the key is requested at each reload until a later segment is uploaded. This applies once a version has given some segment four bytes of padding, because a file that only players parse decrypts nothing |
+| The initialization section is encrypted | Its key has a local name of its own, so it keeps its version while that of the segments rotates |
+| SAMPLE-AES, which no padding confirms | The key is fetched for each new segment. If it has changed, and a second response confirms that, either version may belong to the segments that were completed since the last request. They are omitted and reported |
 
-**Open.** A key that the origin overwrites before it lists that key's first segment is not fetched in time, as when each segment has its own. That segment is withheld once two consecutive segments have decrypted, and gets another key before that. A SAMPLE-AES key cannot be checked, and is not fetched again; neither is the key of a rendition with an encrypted initialization section. Polling the key would cost a request for each reload and still be a race, so it was not tried.
+The first fix had only the first rule, and left the check to hlspush, which needs two consecutive decrypted segments. A stream with a key for each segment therefore began with undecryptable segments.
 
-**Test.** `TestKeyThatRotatesUnderOneNameIsFetchedAgain` and `TestOpaqueKeyThatDiffersInEachResponseIsUploadedOnce` in `internal/ingest/hlspull`. `TestKeyThatIsOverwrittenBeforeItsOnlySegmentIsListedIsFetched` is expected to fail.
+**Failed attempt.** A new stream first tested its key on one more segment. ffmpeg's key file can be two segments ahead of its playlist, and the stream then still began with undecryptable segments.
+
+**Cost.** One more request before the upload of a segment that does not confirm its key: each one with a key that only players parse, and each one with SAMPLE-AES. One background request for each segment
+once an AES-128 key has rotated. Each rotation of a SAMPLE-AES key under one name loses a segment that has no parts. The key of an encrypted section is fetched twice.
+
+**Open.** If the first AES-128 key that rotates is also overwritten before its segment is listed, that segment is withheld and reported. Only a request after each segment of every encrypted stream would fetch it,
+which `TestKeyIsNotFetchedAgainForMediaWithOneByteOfPadding` forbids for a constant key. A SAMPLE-AES rotation is missed while requests for the key fail, and in a backlog that also has a discontinuity; those segments may get another key.
+
+**Tests.** `TestKeyThatRotatesUnderOneNameIsFetchedAgain`, `TestOpaqueKeyThatDiffersInEachResponseIsUploadedOnce` and `lost_key_test.go` in `internal/ingest/hlspull`. `TestKeyThatIsOverwrittenBeforeItsOnlySegmentIsListedIsFetched` is expected to fail.
+With ffmpeg's `periodic_rekey` and a key for each segment, three segments of each rendition were undecryptable before, and none after. With rotations after one to three segments, two were lost before, and none after.
+The rules for SAMPLE-AES and encrypted sections ran only on virtual time, because ffmpeg writes neither.

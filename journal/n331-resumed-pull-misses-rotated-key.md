@@ -10,8 +10,18 @@
 
 **Cost.** One request for each segment of a backlog that does not confirm the copy.
 
-**Open.** If the key rotates twice in the outage, the origin no longer has the middle one. With ten entries, its segments are withheld and reported. With six, they get the old key without a report; ea79850 gives them the newest.
-The pull's first local playlist has only its first batch, so `countEarlierSegments` takes it for a new encoder process, and `hasDecryptedBeforeRestore` is lost. A failed request for the key should have the same effect, but that was not run.
-The fix above was the only attempt. A longer first playlist, or an exemption from `ListedCounts`, would change which restored files each resumed pull keeps, and was not tried for lack of time to test it.
+**Test.** `TestResumedPullUploadsKeyThatRotatedDuringTheOutage` in `internal/ingest/hlspull`. Both reproductions pass on real processes.
 
-**Test.** `TestResumedPullUploadsKeyThatRotatedDuringTheOutage` in `internal/ingest/hlspull`. Both reproductions pass on real processes. `TestResumedPullWithALostKeyKeepsThePlaylistLength` checks the cause of the open case, and is expected to fail.
+## Two rotations in one outage
+
+**Symptom.** The origin no longer has the middle key. If it listed about six segments, those of that key were published with another key, without a report.
+
+**Cause.** The pull left the check to hlspush. Its first local playlist had only its first batch, so `countEarlierSegments` took it for a new encoder process, and `hasDecryptedBeforeRestore` was lost.
+
+**Fix.** If the key has changed, the first local playlist of a resumed pull has the whole backlog, as after an outage of the origin. The pull also withholds and reports such a segment [itself](n328-pull-keeps-rotated-key.md), once any segment has shown
+that the key file is a raw key. That is the published segment or, if it has expired, the newest one.
+
+**Cost.** Such a backlog, at most 30 segments, is published when all of it has been fetched. If the published segment has expired, one AES-128 key and segment are fetched twice.
+
+**Tests.** `TestResumedPullWithALostKeyKeepsThePlaylistLength` and `TestResumedPullWithholdsTheSegmentsOfALostKey`. With ffmpeg's `periodic_rekey`, six entries and an outage of 8 s, each rendition served
+an undecryptable segment before, and none after.

@@ -58,6 +58,8 @@ type cursor struct {
 	// nextMSN is the first segment that is not complete, and partCount the number of its parts that are.
 	nextMSN   uint64
 	partCount int
+	// extraStartCount is added to initialSegmentCount for the first playlist of a new stream that has waited for it.
+	extraStartCount uint64
 	// restartCount is part of the local paths, so that hlspush also sees each restart.
 	restartCount int
 	hasEnded     bool
@@ -98,7 +100,7 @@ func (c *cursor) moveInto(media *playlist.Media, hasRestarted bool) {
 		if c.isResumed && !hasRestarted {
 			nextMSN = max(c.nextMSN, endMSN-min(endMSN, maxResumedCount))
 		} else if !hasRestarted {
-			nextMSN = max(c.nextMSN, nextMSN) // See follower.awaitsRestart.
+			nextMSN = max(c.nextMSN, nextMSN-min(nextMSN, c.extraStartCount)) // See follower.awaitsRestart.
 		}
 		*c = cursor{
 			nextMSN: nextMSN, restartCount: c.restartCount + 1,

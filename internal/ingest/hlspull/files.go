@@ -13,20 +13,27 @@ import (
 	"github.com/segrelay/segrelay/internal/playlist"
 )
 
-// prefetch is the request for a preload hint. body is valid once done is closed, and nil after a failure.
+// prefetch is the request for a preload hint or a key. body is valid once done is closed, and nil after a failure.
 type prefetch struct {
 	location
 	done chan struct{}
 	body []byte
 }
 
+// listEntries returns a copy of the entries of media, including the open one.
+func listEntries(media *playlist.Media) []playlist.Entry {
+	entries := slices.Clone(media.Entries)
+	if media.Open != nil {
+		entries = append(entries, *media.Open)
+	}
+	return entries
+}
+
 // relayEntries uploads what source lists beyond the cursor. A backlog goes in batches, which bounds the memory.
 func (f *follower) relayEntries(ctx context.Context, source *mirror) error {
-	entries := slices.Clone(source.media.Entries)
-	if source.media.Open != nil {
-		entries = append(entries, *source.media.Open)
-	}
+	entries := listEntries(source.media)
 	f.assignResourceVersions(ctx, source, entries)
+	f.refreshSampleKey(ctx, source, entries)
 	nextHint := f.startPrefetch(ctx, source)
 	defer func() { f.hint = nextHint }()
 	start := min(int(f.cursor.nextMSN-entries[0].MSN), len(entries))
@@ -44,7 +51,7 @@ func (f *follower) relayEntries(ctx context.Context, source *mirror) error {
 		}
 		f.listedCount = end
 		text := source.formatPlaylist(entries[:end])
-		f.uploads = append(f.uploads, queuedUpload{upload: func() error { return f.puller.output.Upload(f.path, text) }})
+		f.uploads = append(f.uploads, queuedUpload{upload: func() error { return f.upload(f.path, text) }})
 		if err := f.runUploads(0); err != nil || end == len(entries) {
 			return err
 		}
@@ -68,7 +75,7 @@ func (f *follower) retryFailedFiles(ctx context.Context) error {
 // segments that need to be fetched whole. One that cannot be fetched stays listed, and so becomes a gap or a discontinuity.
 func (f *follower) relayBatch(ctx context.Context, source *mirror, batch []playlist.Entry) {
 	var fetches sync.WaitGroup
-	hasAllParts := make([]bool, len(batch))
+	hasAllParts, keys := make([]bool, len(batch)), make([]rotatableKey, len(batch))
 	for index := range batch {
 		entry, relayedCount := &batch[index], 0
 		if index == 0 {
@@ -84,6 +91,7 @@ func (f *follower) relayBatch(ctx context.Context, source *mirror, batch []playl
 			continue
 		}
 		f.relayResources(ctx, source, *entry, entry.Discontinuity && relayedCount == 0)
+		keys[index] = f.findRotatableKey(source, *entry)
 		fetches.Go(func() {
 			hasAllParts[index] = hlspush.MeasureUnlistedParts(*entry) <= 0 && f.relayParts(ctx, source, entry, relayedCount)
 		})
@@ -102,7 +110,7 @@ func (f *follower) relayBatch(ctx context.Context, source *mirror, batch []playl
 				retryTimeout = backlogRetryTimeout
 			}
 			batch[index].Parts = nil
-			f.queueSegment(ctx, segmentFile{source.getSegmentFile(entry), entry.MSN, source.findRotatableKey(entry)}, retryTimeout)
+			f.queueSegment(ctx, segmentFile{file: source.getSegmentFile(entry), msn: entry.MSN, key: keys[index]}, retryTimeout)
 		}
 	}
 	if last := batch[len(batch)-1]; last.URI != "" {
@@ -167,7 +175,7 @@ func (f *follower) relayPart(ctx context.Context, target file) bool {
 // uploadFile uploads body unless its fetch ended with err, and reports whether it did. It reports either failure.
 func (f *follower) uploadFile(ctx context.Context, target file, body []byte, err error) bool {
 	if localPath := path.Join(path.Dir(f.path), target.localURI); err == nil {
-		if err = f.puller.output.Upload(localPath, body); err != nil {
+		if err = f.upload(localPath, body); err != nil {
 			err = fmt.Errorf("%s: %w", localPath, err)
 		}
 	}
@@ -200,15 +208,19 @@ func (f *follower) startPrefetch(ctx context.Context, source *mirror) *prefetch 
 	if hlspush.HasEncryptedParts(source.media.Entries[len(source.media.Entries)-1]) {
 		return nil
 	}
-	started := &prefetch{location: location{url: resolveURI(source.base, hint.Get("URI")).String(), referrerScheme: source.base.Scheme}, done: make(chan struct{})}
-	if f.hint != nil && f.hint.location == started.location {
+	target := location{url: resolveURI(source.base, hint.Get("URI")).String(), referrerScheme: source.base.Scheme}
+	if f.hint != nil && f.hint.location == target {
 		return f.hint
 	}
-	timeout := f.getTimeout()
+	return f.prefetchFile(ctx, target)
+}
+
+// prefetchFile starts to fetch target. It reports no failure, because no segment may need the file.
+func (f *follower) prefetchFile(ctx context.Context, target location) *prefetch {
+	started, timeout := &prefetch{location: target, done: make(chan struct{})}, f.getTimeout()
 	f.puller.workers.Go(func() {
 		defer close(started.done)
-		fetched, _ := f.puller.client.fetch(ctx, started.location, timeout, f.puller.output.GetMaxFileSize()) // An origin may withdraw a hint.
-		started.body = fetched.body
+		started.body, _ = f.puller.fetchFile(ctx, target, timeout)
 	})
 	return started
 }

@@ -58,20 +58,26 @@ type follower struct {
 	resources map[string]bool
 	copies    resourceCopies
 	hint      *prefetch
-	// hasDecrypted is true once a fetched key has decrypted a segment. See refreshKey.
-	hasDecrypted bool
+	keys      keyHistory
+	// nextKey is the request of prefetchNextKey that has yet to be collected, or nil.
+	nextKey *prefetch
 	// mustProveLiveness is true until a playlist has another segment than firstEnd. See awaitsProgress.
 	mustProveLiveness bool
 	firstEnd          *playlistEnd
-	// start is nil in a resumed stream, and after the first playlist was relayed. firstText is the first that was
-	// fetched, and restartDeadline ends the wait for another. See awaitsRestart.
+	// buffer takes the uploads of a new stream. It is nil for other followers, and once this one has noticed a discard.
+	buffer *startBuffer
+	// start is nil in a resumed stream, and after the first playlist was relayed. awaitedText is the last playlist of
+	// awaitsRestart, awaitedCount the number of its predecessors, and restartDeadline ends the wait for another.
 	start           *streamStart
-	firstText       []byte
+	awaitedText     []byte
+	awaitedCount    int
 	restartDeadline time.Time
+	// expiryText is the playlist for whose successor awaitsRestartAfterExpiry waits until restartDeadline, or nil.
+	expiryText []byte
 	// failedFiles holds the listed segments that could not be fetched, and that no fetched segment follows.
 	failedFiles []segmentFile
 	uploads     []queuedUpload
-	// listedCount is the number of entries in the last local playlist.
+	// listedCount is the number of entries in the last local playlist. See also chooseResourceVersion.
 	listedCount int
 }
 
@@ -153,10 +159,10 @@ func (f *follower) relayPlaylist(ctx context.Context, fetched response, playlist
 		f.media.TargetDuration = media.TargetDuration // It determines the poll interval.
 		return nil
 	}
-	if f.awaitsRestart(ctx, media, fetched) {
+	ranges := listByteRanges(media)
+	if f.awaitsRestart(ctx, media, fetched) || len(ranges) == 0 && f.awaitsRestartAfterExpiry(ctx, media, fetched) {
 		return errAwaitsRestart
 	}
-	ranges := listByteRanges(media)
 	if err := f.renumberEntries(ctx, media, fetched.url, ranges); errors.Is(err, errOutdatedCopy) {
 		return nil
 	} else if err != nil {
@@ -167,7 +173,8 @@ func (f *follower) relayPlaylist(ctx context.Context, fetched response, playlist
 			return err
 		}
 	}
-	expectedMSN, isResumed := f.cursor.nextMSN, f.cursor.isResumed
+	previous := f.cursor
+	expectedMSN, isResumed := previous.nextMSN, previous.isResumed
 	result := f.cursor.applyPlaylist(media)
 	if result == progressRepeats {
 		if result, err = f.resolveRegression(ctx, media, fetched.url); result == progressRestarts {
@@ -177,14 +184,17 @@ func (f *follower) relayPlaylist(ctx context.Context, fetched response, playlist
 		result = progressRestarts
 		f.cursor.moveInto(media, true)
 	}
-	if result == progressIsStale {
+	if f.resolveBuffer(ctx, media, previous); result == progressIsStale {
 		return err
 	}
 	if f.cursor.recordRanges(media, ranges); result == progressRestarts {
-		f.copies = resourceCopies{}
+		f.copies, f.keys = resourceCopies{}, keyHistory{}
 	}
 	if f.regression = nil; result == progressRestarts || getEndMSN(media) > expectedMSN {
 		f.advancedAt = time.Now()
+	}
+	if isResumed && f.cursor.nextMSN > expectedMSN {
+		f.probeKey(ctx, media, fetched.url) // The published segment has expired, so it cannot show that the key file is a raw key.
 	}
 	if isResumed && f.cursor.nextMSN > expectedMSN+1 {
 		missing := fmt.Sprintf("segments %d to %d", expectedMSN+1, f.cursor.nextMSN-1)

@@ -4,55 +4,168 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/aes"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/segrelay/segrelay/internal/ingest/hlspush"
 	"github.com/segrelay/segrelay/internal/playlist"
 )
 
+// An origin may rotate a key under one name, without a discontinuity. The file that it serves may then be the key of any
+// segment, including one that it has yet to list.
+
+// maxKeyCount bounds keyHistory.bodies.
+const maxKeyCount = 16
+
+// keyHistory holds the versions of one AES-128 key file that the pull has fetched. It does no I/O.
+type keyHistory struct {
+	// name is a result of getResourceName.
+	name string
+	// bodies has the newest first.
+	bodies [][]byte
+	// isRaw is true once one of bodies has decrypted a segment. A key file that only players parse decrypts none.
+	isRaw bool
+	// hasRotated is true once the uploaded version has failed to decrypt a segment.
+	hasRotated bool
+}
+
+// addVersion records body as a version of key, unless it is empty. Another key starts a new history.
+func (h *keyHistory) addVersion(key file, body []byte) {
+	if name := getResourceName(key.localURI); name != h.name {
+		*h = keyHistory{name: name}
+	}
+	if len(body) > 0 && !slices.ContainsFunc(h.bodies, func(known []byte) bool { return bytes.Equal(known, body) }) {
+		h.bodies = slices.Insert(h.bodies[:min(len(h.bodies), maxKeyCount-1)], 0, body)
+	}
+}
+
+// observeSegment updates isRaw with body, a whole segment.
+func (h *keyHistory) observeSegment(body []byte) {
+	h.isRaw = h.isRaw || slices.ContainsFunc(h.bodies, func(known []byte) bool { return hlspush.IsProvenKey(known, body) })
+}
+
+// findVersion returns the version that decrypts body, a whole segment with hexadecimalIV, or nil. It prefers one that chance
+// does not explain, and of those the newest.
+func (h *keyHistory) findVersion(hexadecimalIV string, body []byte) (found []byte) {
+	for _, known := range h.bodies {
+		if len(known) != aes.BlockSize || hlspush.MayBeWrongKey(known, hexadecimalIV, body) {
+			continue
+		}
+		if hlspush.IsProvenKey(known, body) {
+			return known
+		} else if found == nil {
+			found = known
+		}
+	}
+	return found
+}
+
 // rotatableKey is the AES-128 key of one segment.
 type rotatableKey struct {
 	file
 	hexadecimalIV string
-	// isCopied is true for a segment with versionCopied. The origin's file may then belong to a later encoder process.
-	isCopied bool
+	// uploadedBody is the version that was uploaded when the segment was queued.
+	uploadedBody []byte
 }
 
-// findRotatableKey returns the AES-128 key of entry that refreshKey may replace, or the zero value. It omits
-// a key whose replacement would also become that of an encrypted initialization section.
-func (m *mirror) findRotatableKey(entry playlist.Entry) rotatableKey {
-	index := slices.IndexFunc(entry.Keys, isSegmentKey)
-	if index < 0 || len(entry.MapKeys) > 0 {
+// findRotatableKey returns the AES-128 key of entry, for which relayResources has just run, or the zero value.
+func (f *follower) findRotatableKey(source *mirror, entry playlist.Entry) rotatableKey {
+	key := source.findSegmentKey(entry)
+	if !f.resources[key.localURI] {
 		return rotatableKey{}
 	}
-	hexadecimalIV := cmp.Or(entry.Keys[index].Get("IV"), fmt.Sprintf("%032x", entry.MSN))
-	return rotatableKey{m.findSegmentKey(entry), hexadecimalIV, m.versions[entry.MSN] == versionCopied}
+	hexadecimalIV := cmp.Or(entry.Keys[slices.IndexFunc(entry.Keys, isSegmentKey)].Get("IV"), fmt.Sprintf("%032x", entry.MSN))
+	return rotatableKey{key, hexadecimalIV, f.copies.bodies[getResourceName(key.localURI)]}
 }
 
-// refreshKey fetches and uploads key again unless its copy decrypts body, a whole segment, because an origin may rotate a
-// key under one name. The result may already be the key of the next segment; hlspush selects the upload that decrypts each.
-func (f *follower) refreshKey(ctx context.Context, key rotatableKey, body []byte) {
-	if !f.resources[key.localURI] {
+// refreshKey uploads the version of key that decrypts body, a whole segment, unless that is the uploaded one. It fetches key
+// again if no known version does, and reports whether the segment's key is lost even so.
+func (f *follower) refreshKey(ctx context.Context, key rotatableKey, body []byte) (isLost bool) {
+	if key.localURI == "" {
+		return false
+	}
+	name, uploadedBody := getResourceName(key.localURI), key.uploadedBody
+	if f.resources[key.localURI] {
+		uploadedBody = f.copies.bodies[name]
+	}
+	f.keys.addVersion(key.file, uploadedBody)
+	defer f.prefetchNextKey(ctx, key)
+	defer f.keys.observeSegment(body)
+	if !hlspush.MayBeWrongKey(uploadedBody, key.hexadecimalIV, body) {
+		return false
+	}
+	f.collectNextKey(key)
+	f.keys.hasRotated = f.keys.hasRotated || hlspush.IsWrongKey(uploadedBody, body)
+	version := f.keys.findVersion(key.hexadecimalIV, body)
+	if version == nil {
+		present, err := f.puller.fetchFile(ctx, key.location, f.getBlockingTimeout())
+		f.keys.addVersion(key.file, present)
+		if version = f.keys.findVersion(key.hexadecimalIV, body); version == nil {
+			// One byte of padding in a segment of an unknown format neither confirms nor refutes uploadedBody.
+			if isLost = f.keys.isRaw && (f.keys.hasRotated || err == nil && !bytes.Equal(present, uploadedBody)); isLost {
+				f.puller.reportError(ctx, err)
+			}
+			return isLost
+		}
+	}
+	if f.uploadFile(ctx, key.file, version, nil) && f.resources[key.localURI] {
+		f.copies.bodies[name] = version
+	}
+	return false
+}
+
+// prefetchNextKey requests key if it has rotated before. The origin now serves the version of its unlisted segment, and may
+// overwrite that before it lists the segment.
+func (f *follower) prefetchNextKey(ctx context.Context, key rotatableKey) {
+	if f.collectNextKey(key); f.keys.hasRotated && f.keys.isRaw && f.nextKey == nil {
+		f.nextKey = f.prefetchFile(ctx, key.location)
+	}
+}
+
+// collectNextKey clears f.nextKey if it has finished, and records its body if it is a version of key.
+func (f *follower) collectNextKey(key rotatableKey) {
+	if f.nextKey == nil || !waitUntilClosed(f.nextKey.done, time.Now()) {
 		return
 	}
+	if f.nextKey.location == key.location {
+		f.keys.addVersion(key.file, f.nextKey.body)
+	}
+	f.nextKey = nil
+}
+
+func isSampleKey(key playlist.Attributes) bool {
+	return key.Get("METHOD") != "AES-128" && playlist.GetKeyFormat(key) == playlist.IdentityKeyFormat
+}
+
+// refreshSampleKey fetches the SAMPLE-AES key of the new ones of entries, because no segment shows that it has rotated.
+// If it has, either version may be that of the segments that were completed since the last request, so they get versionLost.
+func (f *follower) refreshSampleKey(ctx context.Context, source *mirror, entries []playlist.Entry) {
+	added := slices.DeleteFunc(slices.Clone(entries), func(entry playlist.Entry) bool { return entry.MSN <= f.copies.msn || entry.MSN < f.cursor.nextMSN })
+	if len(added) == 0 || slices.ContainsFunc(added, func(entry playlist.Entry) bool { return entry.Discontinuity }) {
+		return
+	}
+	key := source.findKey(added[0], isSampleKey)
 	name := getResourceName(key.localURI)
-	if !hlspush.MayBeWrongKey(f.copies.bodies[name], key.hexadecimalIV, body) {
-		f.hasDecrypted = true
+	if key.localURI == "" || len(f.copies.bodies[name]) != aes.BlockSize {
 		return
 	}
-	present, err := f.puller.fetchFile(ctx, key.location, f.getBlockingTimeout())
-	if err == nil && len(present) != len(f.copies.bodies[name]) {
-		return // The origin may be rewriting the file. The next segment repeats the request.
-	}
-	isConfirmed := err == nil && !hlspush.MayBeWrongKey(present, key.hexadecimalIV, body)
-	if key.isCopied && err == nil && !isConfirmed {
+	present, err := f.puller.fetchFile(ctx, key.location, f.getBlockingTimeout()/2)
+	if err != nil || len(present) != aes.BlockSize || bytes.Equal(present, f.copies.bodies[name]) {
 		return
 	}
-	if f.hasDecrypted = f.hasDecrypted || isConfirmed; !f.hasDecrypted || bytes.Equal(present, f.copies.bodies[name]) {
+	if repeated, err := f.puller.fetchFile(ctx, key.location, f.getBlockingTimeout()/2); err == nil && !bytes.Equal(repeated, present) {
 		return // A key file that only players parse may differ in each response.
 	}
-	if f.uploadFile(ctx, key.file, present, err) && isConfirmed {
-		f.copies.bodies[name] = present
+	lost := slices.DeleteFunc(added, func(entry playlist.Entry) bool { return entry.URI == "" || source.findKey(entry, isSampleKey) != key })
+	f.omitEntries(ctx, source.versions, lost)
+	if f.cursor.nextMSN <= f.copies.msn && f.cursor.partCount == 0 {
+		source.versions[f.copies.msn] = versionLost // An earlier process has published it, so there is no loss to report.
+	}
+	f.copies.bodies[name] = present
+	delete(f.resources, key.localURI)
+	if len(lost) > 0 {
+		f.copies.msn = lost[len(lost)-1].MSN
 	}
 }

@@ -105,8 +105,8 @@ func TestKeyThatIsOverwrittenBeforeItsOnlySegmentIsListedIsFetched(t *testing.T)
 	testutil.ExpectFailure(t, "N328", violation)
 }
 
-// hlspush takes a first playlist that is more than one entry shorter than the last for a new encoder process,
-// and then publishes a segment that no key decrypts.
+// hlspush would take a first playlist that is more than one entry shorter than the last for a new encoder process,
+// and then publish a segment that no key decrypts.
 func TestResumedPullWithALostKeyKeepsThePlaylistLength(t *testing.T) {
 	origin := overwritingOrigin{hasKey: true, entryCount: 6, overwrittenMSNs: []int{101, 104}}
 	records := origin.verifyPull(t, recordPull(t, "/a.m3u8", nil, 900*time.Millisecond, overwritingOrigin{hasKey: true, entryCount: 6}.getBody), "98 99 100", false)
@@ -116,9 +116,7 @@ func TestResumedPullWithALostKeyKeepsThePlaylistLength(t *testing.T) {
 	if len(playlists) == 0 {
 		t.Fatal("expected an uploaded playlist, got none")
 	}
-	var violation error
 	if entryCount := strings.Count(playlists[0].body, "#EXTINF"); entryCount+1 < origin.entryCount {
-		violation = fmt.Errorf("expected at least %d entries in the first playlist, got %d", origin.entryCount-1, entryCount)
+		t.Errorf("expected at least %d entries in the first playlist, got %d", origin.entryCount-1, entryCount)
 	}
-	testutil.ExpectFailure(t, "N331", violation)
 }

@@ -81,10 +81,10 @@ func (m *mirror) getPartFile(entry playlist.Entry, index int) file {
 // localizeResources returns the EXT-X-KEY and EXT-X-MAP lines of entry, and their files. As with push, a key with an
 // absolute URI stays with its server.
 func (m *mirror) localizeResources(entry playlist.Entry) (lines string, files []file) {
-	addTag := func(name string, attributes playlist.Attributes) {
+	addTag := func(name, fileKind string, attributes playlist.Attributes) {
 		if source := (playlist.Part{URI: attributes.Get("URI")}); name == "MAP" || !isAbsoluteURI(source.URI) {
 			_ = source.ParseByteRange(attributes.Get("BYTERANGE"), nil) // It fails only without a range; see newMirror.
-			resource := m.buildFile(fmt.Sprintf("%s-%.8x", strings.ToLower(name), sha256.Sum256(fmt.Append(nil, source))), source)
+			resource := m.buildFile(fmt.Sprintf("%s-%.8x", fileKind, sha256.Sum256(fmt.Append(nil, source))), source)
 			if name := getResourceName(resource.localURI); m.versions[entry.MSN] == versionCopied && m.previousBodies[name] != nil {
 				resource.localURI = m.prefix + previousPrefix + name
 			}
@@ -92,17 +92,17 @@ func (m *mirror) localizeResources(entry playlist.Entry) (lines string, files []
 		}
 		lines += fmt.Sprintf("#EXT-X-%s:%s\n", name, attributes)
 	}
-	addKeys := func(keys []playlist.Attributes) {
+	addKeys := func(fileKind string, keys []playlist.Attributes) {
 		lines += "#EXT-X-KEY:METHOD=NONE\n"
 		for _, key := range keys {
-			addTag("KEY", key)
+			addTag("KEY", fileKind, key)
 		}
 	}
 	if entry.Map != nil {
-		addKeys(entry.MapKeys)
-		addTag("MAP", entry.Map)
+		addKeys("mapkey", entry.MapKeys) // The section keeps its version if the key of the segments rotates under the same name.
+		addTag("MAP", "map", entry.Map)
 	}
-	addKeys(entry.Keys)
+	addKeys("key", entry.Keys)
 	return lines, files
 }
 

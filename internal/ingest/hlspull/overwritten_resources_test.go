@@ -195,5 +195,5 @@ func TestNewStreamGetsNoSectionOfARestartThatIsNotListed(t *testing.T) {
 	if len(records) == 0 {
 		t.Fatal("expected an uploaded segment, got none")
 	}
-	testutil.ExpectFailure(t, "N227", violation)
+	testutil.Must(t, violation)
 }

@@ -65,11 +65,21 @@ func (f *follower) assignResourceVersions(ctx context.Context, source *mirror, e
 			versions[entry.MSN] = version
 		}
 		if version == versionLost {
-			f.puller.reportError(ctx, fmt.Errorf("segments %d to %d of %s were not published: the origin has overwritten their key or initialization section",
-				pending[0].MSN, pending[len(pending)-1].MSN, f.path))
+			f.omitEntries(ctx, versions, pending)
 		}
 	}
 	source.previousBodies, source.versions = f.copies.bodies, versions
+}
+
+// omitEntries gives lost, which may be empty, versionLost in versions, and reports them.
+func (f *follower) omitEntries(ctx context.Context, versions map[uint64]resourceVersion, lost []playlist.Entry) {
+	for _, entry := range lost {
+		versions[entry.MSN] = versionLost
+	}
+	if len(lost) > 0 {
+		f.puller.reportError(ctx, fmt.Errorf("segments %d to %d of %s were not published: the origin has overwritten their key or initialization section",
+			lost[0].MSN, lost[len(lost)-1].MSN, f.path))
+	}
 }
 
 // chooseResourceVersion returns the version for the entries from first to the next discontinuity, with which later starts.
@@ -79,7 +89,7 @@ func (f *follower) chooseResourceVersion(ctx context.Context, source *mirror, fi
 	switch {
 	case len(later) == 0 && (followsDiscontinuity || f.resources != nil):
 		return versionPresent
-	case len(later) > 0 && !followsDiscontinuity && first.MSN <= f.copies.msn+1:
+	case len(later) > 0 && !followsDiscontinuity && first.MSN <= f.copies.msn+1, len(later) == 0 && f.precedesUnlistedRestart(ctx, source, pending):
 		return versionCopied
 	}
 	// The entries lie between two discontinuities, or one may have expired before them, or have yet to be listed after them.
@@ -87,12 +97,21 @@ func (f *follower) chooseResourceVersion(ctx context.Context, source *mirror, fi
 	_, files := source.localizeResources(pending)
 	for _, resource := range files {
 		copied := f.copies.bodies[getResourceName(resource.localURI)]
-		if copied == nil || len(later) == 0 && resource != key || followsDiscontinuity && !source.listsResource(later, resource) {
+		if len(later) == 0 && resource != key || followsDiscontinuity && !source.listsResource(later, resource) {
+			continue
+		} else if copied == nil {
+			if resource != key && source.listsResource(later, resource) {
+				return versionLost // Nothing shows whether the later encoder process has overwritten the file.
+			}
 			continue
 		}
 		present, err := f.puller.fetchSegment(ctx, resource.location, f.getTimeout(), backlogRetryTimeout)
 		if err != nil || bytes.Equal(present, copied) {
 			continue // relayResources reports a failure that lasts.
+		}
+		if resource == key && f.listedCount == 0 {
+			// A key may be lost. After a shorter first playlist, hlspush would forget that the earlier process's keys decrypted their segments.
+			f.listedCount = maxResumedCount
 		}
 		isWrong := map[resourceVersion]bool{}
 		if resource == key && pending.URI != "" {
@@ -128,9 +147,12 @@ func isSegmentKey(key playlist.Attributes) bool {
 }
 
 // findSegmentKey returns the AES-128 key with which entry is encrypted, or the zero value if the pull fetches none.
-func (m *mirror) findSegmentKey(entry playlist.Entry) file {
+func (m *mirror) findSegmentKey(entry playlist.Entry) file { return m.findKey(entry, isSegmentKey) }
+
+// findKey returns the first key of entry that the pull fetches and for which isMatch is true, or the zero value.
+func (m *mirror) findKey(entry playlist.Entry, isMatch func(playlist.Attributes) bool) file {
 	for _, key := range entry.Keys {
-		if isSegmentKey(key) {
+		if isMatch(key) {
 			if _, files := m.localizeResources(playlist.Entry{MSN: entry.MSN, Keys: []playlist.Attributes{key}}); len(files) > 0 {
 				return files[0]
 			}

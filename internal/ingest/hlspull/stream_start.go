@@ -19,6 +19,10 @@ import (
 // verdictTimeout bounds a follower's wait for the first playlists of the others.
 const verdictTimeout = 500 * time.Millisecond
 
+// maxAwaitedCount bounds the playlists after the first for which a new stream waits. A key that is written during one segment
+// applies from the next, which the second of them lists.
+const maxAwaitedCount = 2
+
 // errAwaitsRestart marks a playlist that must be examined again, even if it does not change. It is no failure.
 var errAwaitsRestart = errors.New("the playlist has yet to list the encoder's restart")
 
@@ -52,18 +56,27 @@ func (f *follower) awaitsRestart(ctx context.Context, media *playlist.Media, fet
 	if f.start == nil {
 		return false
 	}
-	entries := media.Entries[max(0, len(media.Entries)-initialSegmentCount):]
-	if f.firstText == nil {
-		f.start.addVerdict(hasSharedResource(entries) || f.hasWrongKey(ctx, media, fetched.url))
+	entries := listEntries(media)[max(0, len(media.Entries)-initialSegmentCount):]
+	if f.awaitedText == nil {
+		if f.buffer != nil && hasUnverifiableResource(media.Entries[len(media.Entries)-1]) {
+			f.buffer.activate(ctx, getRequestTimeout(media))
+		}
+		f.start.addVerdict(hasSharedResource(entries) || f.probeKey(ctx, media, fetched.url))
 		waitUntilClosed(f.start.done, time.Now().Add(verdictTimeout))
-		f.firstText, f.restartDeadline = fetched.body, time.Now().Add(getRequestTimeout(media))
+		f.awaitedText, f.restartDeadline = fetched.body, time.Now().Add(getRequestTimeout(media))
+	}
+	if !bytes.Equal(fetched.body, f.awaitedText) {
+		if f.awaitedText, f.awaitedCount = fetched.body, f.awaitedCount+1; len(f.keys.bodies) > 0 && !f.keys.isRaw {
+			f.probeKey(ctx, media, fetched.url) // The key that was too new for the first playlist may decrypt this one's newest segment.
+		}
 	}
 	if restartMSN, isListed := findLastDiscontinuity(entries); isListed && f.start.hasRestart.Load() {
 		f.cursor.nextMSN = max(f.cursor.nextMSN, restartMSN)
-	} else if f.start.hasRestart.Load() && !media.EndList && bytes.Equal(fetched.body, f.firstText) && time.Now().Before(f.restartDeadline) {
+	} else if f.start.hasRestart.Load() && !media.EndList && f.awaitedCount < maxAwaitedCount && time.Now().Before(f.restartDeadline) {
 		return true
 	}
-	f.start, f.firstText = nil, nil
+	f.cursor.extraStartCount = uint64(max(f.awaitedCount-1, 0))
+	f.start, f.awaitedText = nil, nil
 	return false
 }
 
@@ -102,9 +115,9 @@ func listResourceURIs(entry playlist.Entry) (uris []string) {
 	return uris
 }
 
-// hasWrongKey reports whether the origin's key does not decrypt the newest segment of media, a live playlist from base.
-// An encoder writes its key one segment before it lists its restart.
-func (f *follower) hasWrongKey(ctx context.Context, media *playlist.Media, base *url.URL) bool {
+// probeKey reports whether the origin's key does not decrypt the newest segment of media, a live playlist from base.
+// An encoder writes its key one segment before it lists its restart. It records both responses in f.keys.
+func (f *follower) probeKey(ctx context.Context, media *playlist.Media, base *url.URL) (isWrong bool) {
 	source, err := newMirror(media, base, "")
 	if err != nil || media.EndList {
 		return false // relayPlaylist reports err.
@@ -116,5 +129,7 @@ func (f *follower) hasWrongKey(ctx context.Context, media *playlist.Media, base 
 	}
 	keyBody, _ := f.puller.fetchFile(ctx, key.location, timeout) // relayEntries repeats both requests, and reports their failures.
 	body, _ := f.puller.fetchFile(ctx, source.getSegmentFile(newest).location, timeout)
+	f.keys.addVersion(key, keyBody)
+	f.keys.observeSegment(body)
 	return hlspush.IsWrongKey(keyBody, body)
 }

@@ -15,6 +15,8 @@ type segmentFile struct {
 	msn uint64
 	// key is the result of findRotatableKey.
 	key rotatableKey
+	// withheldBody is the segment if only its key is missing, so that a retry requests only the key.
+	withheldBody []byte
 }
 
 // queuedUpload is one step of a follower's output. Steps run in order, so a segment whose request is unanswered
@@ -32,11 +34,14 @@ func (f *follower) queueSegment(ctx context.Context, target segmentFile, retryTi
 	ready, timeout := make(chan struct{}), f.getTimeout()
 	f.puller.workers.Go(func() {
 		defer close(ready)
-		body, err = f.puller.fetchSegment(ctx, target.location, timeout, retryTimeout)
+		if body = target.withheldBody; body == nil {
+			body, err = f.puller.fetchSegment(ctx, target.location, timeout, retryTimeout)
+		}
 	})
 	f.uploads = append(f.uploads, queuedUpload{ready, func() error {
-		if err == nil {
-			f.refreshKey(ctx, target.key, body)
+		if err == nil && f.refreshKey(ctx, target.key, body) {
+			target.withheldBody = body
+			err = fmt.Errorf("segment %d of %s is withheld: no fetched version of its key decrypts it; the origin has overwritten the key, or does not serve it", target.msn, f.path)
 		}
 		if f.uploadFile(ctx, target.file, body, err) {
 			f.cursor.checksums[target.msn], f.failedFiles = xxhash.Sum64(body), nil

@@ -19,3 +19,10 @@ func MayBeWrongKey(key []byte, hexadecimalIV string, body []byte) bool {
 	paddingSize := measurePadding(block, body)
 	return paddingSize == 0 || paddingSize == 1 && !startsWithMedia(block, hexadecimalIV, body)
 }
+
+// IsProvenKey reports whether key gives body, a whole AES-128 segment, a padding of at least four bytes, as each MPEG-TS
+// segment has. That is true for 1 of 2^32 wrong keys.
+func IsProvenKey(key, body []byte) bool {
+	block, err := aes.NewCipher(key)
+	return err == nil && hasLastBlock(body) && measurePadding(block, body) >= 4
+}

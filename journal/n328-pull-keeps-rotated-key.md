@@ -22,6 +22,7 @@ The first fix had only the first rule, and left the check to hlspush, which need
 
 **Cost.** One more request before the upload of a segment that does not confirm its key: each one with a key that only players parse, and each one with SAMPLE-AES. One background request for each segment
 once an AES-128 key has rotated. Each rotation of a SAMPLE-AES key under one name loses a segment that has no parts. The key of an encrypted section is fetched twice.
+Once a key has rotated, one byte of padding needs a start that `startsWithMedia` recognizes, so one in 16 segments of another format, such as ADTS without an ID3 tag, is withheld.
 
 **Open.** If the first AES-128 key that rotates is also overwritten before its segment is listed, that segment is withheld and reported. Only a request after each segment of every encrypted stream would fetch it,
 which `TestKeyIsNotFetchedAgainForMediaWithOneByteOfPadding` forbids for a constant key. A SAMPLE-AES rotation is missed while requests for the key fail, and in a backlog that also has a discontinuity; those segments may get another key.

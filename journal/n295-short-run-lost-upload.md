@@ -1,11 +1,28 @@
-# N295: a restart after a short run is missed if an upload is lost (open)
+# N295: a restart after a short run was missed if an upload was lost (partly open)
 
 **Found by** a seeded model of one encoder, which a fixer (a model) wrote after a tester (also a model) had seen untraced wrong answers. The same uploads showed it on real processes.
 
-**Symptom.** A process lists at most three segments, or publishes none, and an upload beside the restart is lost or seconds late. The discontinuity is missing or misplaced, a segment can get the other process's entry or initialization section, and one can be lost without a report.
+**Symptom.** A process lists at most three segments, or publishes none, and an upload beside the restart is lost or seconds late. The discontinuity was missing or misplaced, a segment could get the other process's entry or initialization section, and one could be lost without a report.
 
-**Cause.** The new playlist is not shorter than the old one, and the repeated body that would show the restart is missing. Without dates, one process with a failed retry or a late body sends the same requests.
+**Cause.** The new playlist is not shorter than the old one, and only a complete second upload of a paired body counted as evidence of a restart. An entry that had been reported also suppressed the report of any later body under its name.
 
-**Attempt.** N294 fixed the case in which dates conflict. Taking a failed upload or a jump of dates alone for a restart would give a healthy encoder a discontinuity, so it was not implemented.
+**Fix.** Five more kinds of evidence count:
 
-**Test.** `TestUndatedRestartAfterOneSegmentSurvivesALostUpload` in `internal/ingest/hlspush`. It is expected to fail.
+| Evidence | Rule |
+|---|---|
+| The first playlist arrives again, and the next one is late | A second upload that has failed or is in flight counts like a complete one |
+| An entry's body waits for a resource, and other bytes arrive much later | They are a changed body, and are not paired with that entry |
+| A playlist of one later segment grows | It was a restart, even if its body has not arrived |
+| Two playlists have one segment each, and the numbers skip | The next playlist decides, as for consecutive numbers (K8) |
+| A longer playlist follows one of one segment, with the next number but not the next date | It is a restart |
+
+A late body for a history's only entry waits for the next playlist. Each new body of a waiting entry is reported again, and a discarded tie between two encoders names its range of numbers.
+
+**Cost.** That late body waits up to 1.5 segment durations and 200 ms, and so does the second segment of a one-entry playlist that skips a number. A process that repeats its first playlist, fails a retry of its first segment and then pauses gets a discontinuity.
+
+**Still open.** If the new process's first playlist and first segment are both lost, or the old process's only segment is lost and no dates differ, the restart is missed. No rule can fix the first case without dates:
+one process whose retries of both files fail, and which then pauses, sends the same requests. In the second, one process that repeats its playlist and sends its segment late does. The segment then has its own bytes, and the first entry's title and tags.
+Restarts within a segment of parts, and series of one-segment processes, can also still misplace a discontinuity.
+
+**Tests.** `TestUndatedRestartAfterOneSegmentSurvivesALostUpload`, `TestFailedRetryOfTheFirstSegmentIsNoRestart`, `TestRestartIsDetectedWhileSegmentsWaitForAResource`, `TestRestartWithHigherNumbersSurvivesALostUpload`,
+`TestLateFirstSegmentWaitsForTheNextPlaylist` and `TestSegmentsOfADiscardedTieAreReported` in `internal/ingest/hlspush`. `TestRestartAfterOneSegmentSurvivesTwoLostUploads` is expected to fail.

@@ -10,7 +10,8 @@
 
 **Cost.** Up to 16 more keys for each path in the snapshot. Older snapshots open without the two fields.
 
-**Still open.** After such a restart, and after one within the encoder's first two segments, a missed key's segment that arrives after the next key can still get that key.
+**Without that evidence,** after an upgrade from such a snapshot or a restart within the encoder's first two segments, a missed key's segment could still get the next key. A segment that the first new key does not decrypt
+now waits for three target durations from that key's upload. It is withheld and reported if the key decrypts a later segment. Otherwise it is published, because the key may be wrapped for a custom player, which costs such a stream that wait once.
 
-**Test.** `TestRotatedKeySurvivesARestartOfThePublisher` and `TestSegmentsOfAMissedKeyDoNotGetTheNextKey` in `internal/ingest/hlspush`.
-`TestSegmentOfAKeyThatAnEarlierReleaseMissedDoesNotGetTheNextKey` is an expected failure.
+**Test.** `TestRotatedKeySurvivesARestartOfThePublisher`, `TestSegmentsOfAMissedKeyDoNotGetTheNextKey`, `TestSegmentOfAKeyThatAnEarlierReleaseMissedDoesNotGetTheNextKey`,
+`TestSegmentOfAKeyThatIsMissedAfterOneSegmentDoesNotGetTheNextKey` and `TestWrappedKeyThatRotatesAtARestartIsPublished` in `internal/ingest/hlspush`.

@@ -41,7 +41,7 @@ type file struct {
 	confirmedOrder uint64
 	// knownAt is the last time at which a restored file was known to be current. It is zero for an upload.
 	knownAt time.Time
-	// hasFailedDecryption is true for a restored key that the segments show to be outdated, and hasDecrypted for a current one.
+	// hasFailedDecryption is true for a restored key that the segments show to be outdated, and hasDecrypted for a key that they confirm.
 	hasFailedDecryption, hasDecrypted bool
 	// isContested is true for a resource under whose path two overlapping encoders have uploaded different bytes.
 	// selected is then the file of the encoder that is published, which the snapshot holds, or nil if that is this one.
@@ -96,6 +96,8 @@ type fileStore struct {
 	files    map[string]*file
 	inFlight map[uint64]string    // upload order to path
 	failedAt map[string]time.Time // paths whose last upload failed
+	// failedOrders holds the order of that upload for each key of failedAt.
+	failedOrders map[string]uint64
 	// prefixes holds the arguments of ObserveProgress by upload order, and duplicates the times of discardDuplicates by path.
 	prefixes   map[uint64][]byte
 	duplicates map[string]time.Time
@@ -110,7 +112,7 @@ type fileStore struct {
 
 func newFileStore(reportProblem func(format string, arguments ...any)) fileStore {
 	return fileStore{
-		files: map[string]*file{}, inFlight: map[uint64]string{}, failedAt: map[string]time.Time{},
+		files: map[string]*file{}, inFlight: map[uint64]string{}, failedAt: map[string]time.Time{}, failedOrders: map[string]uint64{},
 		prefixes: map[uint64][]byte{}, duplicates: map[string]time.Time{}, queryPaths: map[string]string{}, reportProblem: reportProblem,
 	}
 }
@@ -152,6 +154,7 @@ func (s *fileStore) reportUnused(unused *file, event string) {
 func (s *fileStore) begin(upload Upload) {
 	s.inFlight[upload.order] = upload.path
 	delete(s.failedAt, upload.path)
+	delete(s.failedOrders, upload.path)
 }
 
 func (s *fileStore) finish(upload Upload) {
@@ -165,7 +168,7 @@ func (s *fileStore) fail(upload Upload, now time.Time) {
 		stored.failedReplacement = upload
 	}
 	if len(s.failedAt) < maxFileCount {
-		s.failedAt[upload.path] = now
+		s.failedAt[upload.path], s.failedOrders[upload.path] = now, upload.order
 	}
 }
 
@@ -263,6 +266,7 @@ func (s *fileStore) selectVersion(stored, own *file) {
 func (s *fileStore) evict(now time.Time) {
 	isExpired := func(_ string, recordedAt time.Time) bool { return now.Sub(recordedAt) > unlistedTimeout }
 	maps.DeleteFunc(s.failedAt, isExpired)
+	maps.DeleteFunc(s.failedOrders, func(path string, _ uint64) bool { return s.failedAt[path].IsZero() })
 	maps.DeleteFunc(s.duplicates, isExpired)
 	maps.DeleteFunc(s.queryPaths, func(_, path string) bool { return s.files[path] == nil && !s.isUploading(path, 0, math.MaxUint64) })
 	resourceCount := 0

@@ -54,6 +54,7 @@ type entry struct {
 	isPaired     bool
 	isRepetition bool // The body is that of an earlier entry.
 	checksum     uint32
+	bodyOrder    uint64 // upload order of the body
 	// awaitedKeys holds, by path, the replaced keys for whose origin the entry waits. A later upload is not its key.
 	awaitedKeys map[string]*file
 	// needsConfirmedKey is true once a key has failed to decrypt the segment after a restart of the publisher.
@@ -111,6 +112,9 @@ type history struct {
 	isClosed     bool // a later history exists
 	// reusesNames is true once two entries had different bodies under one path.
 	reusesNames bool
+	// hasRepeatedStart is true if a listing of only the first segment of its process has followed the last advance
+	// by most of a segment duration.
+	hasRepeatedStart bool
 	// continuedAt is when the newest listing arrived that reached the last number.
 	continuedAt time.Time
 	// reorderedAt is when an entry last became ready after a later one.
@@ -220,6 +224,9 @@ func (h *history) merge(received *listing) {
 	if len(h.entries) == 0 || received.getLastNumber() > h.getLastNumber() {
 		h.playlistTags, h.holdBack = slices.Concat(received.playlistTags, h.findHeaderTags(received)), received.holdBack
 		h.listedCount, h.lastOrder = len(received.entries), max(h.lastOrder, received.order)
+		h.hasRepeatedStart = false
+	} else if last := h.getLastEntry(); len(received.entries) == 1 && !received.isEnded && received.getFirstNumber() == h.process.first.firstListing.getFirstNumber() {
+		h.hasRepeatedStart = h.hasRepeatedStart || received.getArrivalTime().Sub(last.arrivedAt) > last.duration*3/4
 	}
 	if len(h.entries) == 0 || received.getLastNumber() >= h.getLastNumber() {
 		h.isEnded, h.trailingDateRanges = h.isEnded || received.isEnded, received.trailingDateRanges

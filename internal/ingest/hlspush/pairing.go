@@ -72,6 +72,21 @@ func (a *Adapter) findBody(current *history, pending *entry, now time.Time) *fil
 func (a *Adapter) pairEntry(owner *source, current *history, pending *entry, now time.Time) {
 	if body := a.findBody(current, pending, now); body != nil {
 		a.pairBody(owner, current, pending, body, now)
+	} else if pending.isSettling {
+		a.reserveSection(current, pending)
+	}
+}
+
+// reserveSection gives the process of current the unused initialization section that preceded the listing and the body of
+// pending, its first segment. chooseResourceVersion then decides which process has sent a replacement.
+func (a *Adapter) reserveSection(current *history, pending *entry) {
+	section, body := a.files.files[a.files.resolvePath(pending.initPaths)], a.files.files[a.files.resolvePath(pending.paths)]
+	if section == nil || body == nil || current.restart == nil || len(current.process.files) > 0 {
+		return
+	}
+	isOwn := section.order > current.restart.lastOrder && section.order < min(body.order, pending.listedOrder) && section.resource == nil && !section.isSuperseded()
+	if isOwn && !a.files.isUploading(section.path, section.order, math.MaxUint64) && !a.mayBeSimultaneous(current, section) {
+		current.process.useFile(section)
 	}
 }
 
@@ -84,16 +99,30 @@ func (a *Adapter) pairSupersededEntries(owner *source, now time.Time) {
 				a.pairHeldEntry(owner, closed, pending, now)
 			}
 			isWaiting := errors.Is(pending.resourceError, errReplaced) || errors.Is(pending.resourceError, errUploading)
-			// With numbers from the clock, the body may be the first of the new process.
-			if pending.state != statePending || !isWaiting || pending.awaitedKeys != nil || owner.hasProcessThatStartsWith(pending, closed) {
+			if pending.state != statePending || !isWaiting || pending.awaitedKeys != nil {
 				continue
 			}
 			body, section := pending.waitingBody, a.files.files[a.files.resolvePath(pending.initPaths)]
-			if stored := a.files.files[body.path]; section != nil && section.order < max(body.order, pending.listedOrder) && (stored == nil || stored.checksum == body.checksum) {
+			if section == nil {
+				continue
+			}
+			stored := a.files.files[body.path]
+			// With numbers from the clock, the body may be the first of the new process.
+			isUncontested := (stored == nil || stored.checksum == body.checksum) && !owner.hasProcessThatStartsWith(pending, closed)
+			if isUncontested && section.order < max(body.order, pending.listedOrder) || owner.precedesNextProcess(closed, pending, section) {
 				a.pairBody(owner, closed, pending, body, now)
 			}
 		}
 	}
+}
+
+// precedesNextProcess reports whether the body and the listing of pending, an entry of closed, arrived before section began, and a
+// later process listed its first segment most of a segment duration after them. That process has then sent only section.
+func (s *source) precedesNextProcess(closed *history, pending *entry, section *file) bool {
+	body, next := pending.waitingBody, s.getHistory()
+	arrivedAt := getLaterTime(pending.listedAt, body.completedAt)
+	return pending.resourceMissingAt.IsZero() && section.order > max(body.order, pending.listedOrder) && next.process.first.firstOrder > closed.lastOrder &&
+		next.process.first.firstListing.getArrivalTime().Sub(arrivedAt) > pending.duration*3/4
 }
 
 // hasProcessThatStartsWith reports whether a process that began after that of listing has listed the path of pending first.
@@ -119,7 +148,12 @@ func (a *Adapter) pairBody(owner *source, current *history, pending *entry, body
 	}
 	var resources entryResources
 	if resources, pending.resourceError = a.collectResources(current, pending, body, now); pending.resourceError != nil {
-		body.needsNoReport, pending.waitingBody = body.needsNoReport || pending.isReported, body
+		if pending.waitingBody == nil || pending.waitingBody.checksum != body.checksum {
+			pending.isReported = false // An earlier report did not concern body.
+		}
+		// The next process may reuse the name of a first segment before this wait ends. skipEntries reports it if it is lost.
+		awaitsNextProcess := errors.Is(pending.resourceError, errReplaced) && len(current.entries) == 1
+		body.needsNoReport, pending.waitingBody = body.needsNoReport || pending.isReported || awaitsNextProcess, body
 		return
 	}
 	if pending.partBodies == nil {
@@ -134,7 +168,7 @@ func (a *Adapter) pairBody(owner *source, current *history, pending *entry, body
 	if newest := current.findLastReady(); newest != nil && newest.number > pending.number {
 		current.reorderedAt = now
 	}
-	pending.state, pending.isPaired, pending.readyAt = stateReady, true, now
+	pending.state, pending.isPaired, pending.readyAt, pending.bodyOrder = stateReady, true, now, body.order
 	pending.body, pending.checksum, pending.uploadedAt, pending.resources = body.data, body.checksum, body.getArrivalTime(), resources
 	a.measureSource(owner, pending)
 	if pending.isRepetition {
@@ -155,6 +189,9 @@ func (a *Adapter) computePairingDelay(current *history, pending *entry, body *fi
 	if current.restart == nil && pending.listedOrder != current.firstOrder && current.firstBodyAt.Sub(body.completedAt) > pending.duration*3/4 {
 		return 0, false // An encoder process of which this publisher saw no listing sent it.
 	}
+	if pending.isChangedBy(body) {
+		return 0, false
+	}
 	if body.isSuperseded() && isEarlyBody(pending, body) || current.isBodyOfLaterEntry(pending, body) || current.isBodyOfEarlierEntry(pending, body) {
 		return 0, false
 	}
@@ -166,8 +203,12 @@ func (a *Adapter) computePairingDelay(current *history, pending *entry, body *fi
 	}
 	followsRunStart := current.hasJoinedLate() && body.startedAt.After(current.run.startedAt)
 	if current.restart == nil || body.order > current.firstOrder || followsRunStart {
-		if !body.replacedAt.IsZero() && body.order > current.lastOrder && pending.number < current.getLastNumber() {
+		isSecondUpload := !body.replacedAt.IsZero() || a.files.isUploading(body.path, 0, body.order)
+		if isSecondUpload && body.order > current.lastOrder && pending.number < current.getLastNumber() {
 			return settleDelay, true // The names may have wrapped, which the next listing would show.
+		}
+		if len(current.entries) == 1 && isLateBody(pending, body) {
+			return computeListingTimeout(pending.duration), true // The next listing would show that a new process has sent it.
 		}
 		if (isEarlyBody(pending, body) || isLateBody(pending, body)) && current.irregularCount < maxIrregularCount {
 			return settleDelay, true
@@ -192,6 +233,15 @@ func (a *Adapter) computePairingDelay(current *history, pending *entry, body *fi
 		return a.getReorderTimeout(), true
 	}
 	return settleDelay, true
+}
+
+// isChangedBy reports whether e has had its segment, and body has other bytes. An unpaired entry has had it if a body that
+// arrived with its listing waits for a resource, and body arrived much later.
+func (e *entry) isChangedBy(body *file) bool {
+	if own := e.waitingBody; !e.isPaired && own != nil {
+		return own.checksum != body.checksum && !isEarlyBody(e, own) && !isLateBody(e, own) && isLateBody(e, body)
+	}
+	return e.isPaired && body.checksum != e.checksum
 }
 
 // isBodyOfLaterEntry reports whether the encoder's names have wrapped, and body began when a later entry with the path of pending was due.

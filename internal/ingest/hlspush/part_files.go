@@ -2,6 +2,7 @@ package hlspush
 
 import (
 	"bytes"
+	"cmp"
 	"hash/crc32"
 	"math"
 	"slices"
@@ -40,7 +41,7 @@ func (s *fileStore) findPart(part listedPart, now time.Time) *file {
 		return nil
 	}
 	if part.length > 0 {
-		found.data, found.completedAt = found.data[part.offset:part.offset+part.length], now
+		found.data, found.completedAt = found.data[part.offset:part.offset+part.length], cmp.Or(found.completedAt, now)
 	}
 	return &found
 }
@@ -57,6 +58,12 @@ func (s *fileStore) hasIncompleteUpload(paths []string) bool {
 	return !s.failedAt[path].IsZero() || s.isUploading(path, 0, math.MaxUint64)
 }
 
+// hasIncompleteUploadAfter reports whether an upload of one of paths that began after order is in flight or has failed.
+func (s *fileStore) hasIncompleteUploadAfter(paths []string, order uint64) bool {
+	path := s.resolvePath(paths)
+	return s.failedOrders[path] > order || s.isUploading(path, order, math.MaxUint64)
+}
+
 // findOwnPart is findPart for a part of pending, an entry of current. It ignores the files of other encoder processes.
 func (a *Adapter) findOwnPart(current *history, pending *entry, part listedPart, now time.Time) *file {
 	found := a.files.findPart(part, now)
@@ -66,12 +73,38 @@ func (a *Adapter) findOwnPart(current *history, pending *entry, part listedPart,
 	if restarted := current.findReplacedFirstPart(pending, &a.files); restarted != nil && found.order > restarted.order {
 		return nil
 	}
+	if current.isPartOfAnotherCycle(pending, part, found) {
+		return nil
+	}
 	first := current.firstListing
 	precedesHistory := pending.number > first.getLastNumber() && found.order < current.firstOrder && first.getArrivalTime().Sub(found.completedAt) > first.entries[0].duration
 	if found.isSuperseded() || precedesHistory && (first.open == nil || pending.number > first.open.number) {
 		return nil
 	}
 	return found
+}
+
+// isPartOfAnotherCycle reports whether the encoder's names have wrapped, and found, the file of part of pending, belongs to another
+// entry: it began before the successor of an earlier entry with its path was listed, or after the predecessor of a later one.
+func (h *history) isPartOfAnotherCycle(pending *entry, part listedPart, found *file) bool {
+	listsPart := func(other *entry) bool {
+		return slices.ContainsFunc(other.parts, func(listed listedPart) bool { return slices.Equal(listed.paths, part.paths) })
+	}
+	for index, other := range h.entries {
+		next := h.open
+		if index+1 < len(h.entries) {
+			next = h.entries[index+1]
+		}
+		if next == nil || next.number <= other.number {
+			break
+		}
+		isFromEarlierCycle := other.number+2 < pending.number && found.order < next.listedOrder && next.listedOrder < pending.listedOrder && listsPart(other)
+		isFromLaterCycle := other.number > pending.number && found.order > other.listedOrder && listsPart(next)
+		if isFromEarlierCycle || isFromLaterCycle {
+			return true
+		}
+	}
+	return false
 }
 
 // findReplacedFirstPart returns the upload that has other bytes than the appended first part of pending, or nil.
@@ -83,6 +116,15 @@ func (h *history) findReplacedFirstPart(pending *entry, files *fileStore) *file 
 		return stored
 	}
 	return nil
+}
+
+// hasRewrittenFirstRange reports whether the appended first part of pending is a byte range, for which a later upload has other bytes.
+func (h *history) hasRewrittenFirstRange(pending *entry, files *fileStore, now time.Time) bool {
+	if len(h.appended.bodies) == 0 || pending.parts[0].length == 0 {
+		return false
+	}
+	found := files.findPart(pending.parts[0], now)
+	return found != nil && !bytes.Equal(found.data, h.appended.bodies[0])
 }
 
 // joinParts returns the file that the parts of pending make up and their bodies, or nil. timeout is how long after

@@ -56,6 +56,9 @@ func (a *Adapter) findResource(kind string, paths []string, current *history, pe
 	if awaited := pending.awaitedKeys[path]; awaited != nil {
 		stored = awaited
 	}
+	if replaced := current.findReplacedSection(pending, body, stored); kind == kindSection && replaced != nil {
+		return replaced, nil
+	}
 	if stored != nil {
 		own, err := a.chooseResourceVersion(kind, current, pending, stored, now)
 		if decrypting := findDecryptingKey(pending, body.data, stored, cmp.Or(current.process.files[path].file, stored.selected)); kind == kindKey && decrypting != nil {
@@ -82,6 +85,9 @@ func (a *Adapter) findResource(kind string, paths []string, current *history, pe
 		a.files.revision++
 		stored = nil
 	}
+	mayUseMissedKey := kind == kindKey && stored != nil && a.mayUseMissedKey(current, pending, body, stored)
+	// A wrong key gives a padding of one byte in 1 of 256 segments, so a segment that has waited needs more evidence than that.
+	usesMissedKey := mayUseMissedKey && stored.hasDecrypted && (stored.measureKeyPadding(body.data) == 0 || pending.resourceError != nil)
 	switch {
 	case stored == nil:
 		a.lacksResource = true
@@ -91,8 +97,11 @@ func (a *Adapter) findResource(kind string, paths []string, current *history, pe
 		return nil, fmt.Errorf("its %s %s was not uploaded, or only by an earlier encoder process; restart the encoder or have it resend the file", kind, path)
 	case len(stored.data) > maxResourceSize:
 		return nil, fmt.Errorf("its %s %s has %d bytes, which exceeds the limit of %d", kind, path, len(stored.data), maxResourceSize)
-	case kind == kindKey && current.process.isKeyLost(pending, body, stored):
+	case kind == kindKey && current.process.isKeyLost(pending, body, stored, &a.files), usesMissedKey:
 		return nil, fmt.Errorf("its stored key %s does not decrypt it; restart the encoder or have it resend the file", path)
+	case mayUseMissedKey && !stored.hasDecrypted && now.Sub(stored.changedAt) < current.getReplacementTimeout(kindSection):
+		// A later segment that the key decrypts would show that it is no wrapped key, but the next one.
+		return nil, fmt.Errorf("its key %s %w", path, errReplaced)
 	case kind == kindSection && current.precedesNewSection(pending, body, stored):
 		return nil, fmt.Errorf("its %s %s was uploaded only for a later discontinuity", kind, path)
 	case a.files.isUploading(path, stored.order, max(pending.listedOrder, body.order)) && !(current.isClosed && kind == kindSection && stored == current.process.files[path].file):
@@ -125,18 +134,49 @@ func (h *history) wasResourceMissing(path string, cutoff time.Time) bool {
 	})
 }
 
-// isSectionLostAt reports whether a failed replacement of section may have been that of pending: no segment has used
-// section, or pending has a discontinuity and the replacement began after the previous entry was listed.
+// isSectionLostAt reports whether a failed replacement of section may have been that of pending: no segment has used section, or
+// no segment since the last discontinuity is paired, and the replacement began after the entry before that discontinuity was listed.
 func (h *history) isSectionLostAt(pending *entry, section *file) bool {
-	previous := h.findEntry(pending.number - 1)
-	return section.resource == nil && section.knownAt.IsZero() && section.isSuperseded() ||
-		pending.discontinuity && previous != nil && section.failedReplacement.order > previous.listedOrder
+	if section.resource == nil && section.knownAt.IsZero() && section.isSuperseded() {
+		return true
+	}
+	for next, previous := pending, h.findEntry(pending.number-1); previous != nil && !next.isPaired; next, previous = previous, h.findEntry(previous.number-1) {
+		if next.discontinuity {
+			return section.failedReplacement.order > previous.listedOrder && (next == pending || section.failedReplacement.order < pending.listedOrder)
+		}
+	}
+	return false
 }
 
-// precedesNewSection reports whether the bytes of section first arrived well after body, the segment of pending, and a
-// discontinuity follows pending. They are then those of the segments after that discontinuity.
+// precedesNewSection reports whether the bytes of section first arrived after body, the segment of pending, either much later or in
+// place of an earlier upload, and a discontinuity follows pending. They are then those of the segments after that discontinuity.
 func (h *history) precedesNewSection(pending *entry, body, section *file) bool {
-	return section.changedAt.Sub(body.startedAt) > pending.duration*3/4 && slices.ContainsFunc(append(slices.Clip(h.entries), h.open), func(later *entry) bool {
+	delay := section.changedAt.Sub(body.startedAt)
+	isSecondUpload := delay > 0 && (section.followsFailure || !section.replacedAt.IsZero()) && section.order < pending.listedOrder
+	return (delay > pending.duration*3/4 || isSecondUpload) && h.hasDiscontinuityAfterUpload(pending, section)
+}
+
+// findReplacedSection returns the section of the predecessor of pending if stored, which may be nil, replaced it after body, the segment
+// of pending, and for a later discontinuity. It otherwise returns nil.
+func (h *history) findReplacedSection(pending *entry, body, stored *file) *segment.Resource {
+	previous := h.findEntry(pending.number - 1)
+	if stored == nil || previous == nil || !previous.isPaired || pending.discontinuity || stored.order < body.order || !h.hasDiscontinuityAfterUpload(pending, stored) {
+		return nil
+	}
+	own := h.process.files[stored.path]
+	replaced := own.file
+	if replaced == stored {
+		replaced = own.previous
+	}
+	if replaced == nil || replaced.checksum == stored.checksum || replaced.order > body.order {
+		return nil
+	}
+	return replaced.resource
+}
+
+// hasDiscontinuityAfterUpload reports whether an entry after pending has a discontinuity, and was listed after the upload of section began.
+func (h *history) hasDiscontinuityAfterUpload(pending *entry, section *file) bool {
+	return slices.ContainsFunc(append(slices.Clip(h.entries), h.open), func(later *entry) bool {
 		return later != nil && later.number > pending.number && later.discontinuity && later.listedOrder > section.order
 	})
 }

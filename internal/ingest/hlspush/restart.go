@@ -21,6 +21,8 @@ type comparison struct {
 	hasShrunk bool
 	// hasReplacedSection: the listing and the history have one entry each, and the section was replaced without a discontinuity.
 	hasReplacedSection bool
+	// hasDateJump: the history has one entry, and a longer listing starts with the next number but not with the next date.
+	hasDateJump bool
 	// isDistant: the numbers jump further than any reordering explains.
 	isDistant bool
 	// resumesAfterEnd: the history has EXT-X-ENDLIST and the listing does not.
@@ -48,6 +50,10 @@ type comparison struct {
 	hasLaterRunBody bool
 	// lacksReupload: the body of a matching entry was paired and has not arrived again.
 	lacksReupload bool
+	// incompleteCount counts the matching entries whose body was paired, and whose second upload has failed or is in flight.
+	incompleteCount int
+	// followsRepeatedStart: the first playlist of the process has arrived again, and the listing is too late for that process.
+	followsRepeatedStart bool
 }
 
 func compareListing(current *history, received *listing, files *fileStore) comparison {
@@ -61,6 +67,11 @@ func compareListing(current *history, received *listing, files *fileStore) compa
 		isDistant:       received.getFirstNumber() > lastNumber+maxListedCount,
 		resumesAfterEnd: current.isEnded && !received.isEnded,
 		followsRestart:  current.run != nil && current.run.successor != nil,
+	}
+	result.followsRepeatedStart = current.hasRepeatedStart && len(received.entries) > 1 && -current.measureLead(received) > current.getLastEntry().duration*3/4
+	if previous, next := current.entries[0], received.entries[0]; len(current.entries) == 1 && len(received.entries) > 1 && next.number == previous.number+1 {
+		continued := listedEntry{programDateTime: previous.programDateTime.Add(previous.duration)}
+		result.hasDateJump = !previous.programDateTime.IsZero() && !next.discontinuity && hasTimeConflict(continued, next)
 	}
 	if only := received.entries[0]; len(received.entries) == 1 && len(current.entries) == 1 && !only.discontinuity {
 		path := files.resolvePath(only.initPaths)
@@ -97,15 +108,18 @@ func compareListing(current *history, received *listing, files *fileStore) compa
 		default:
 			result.matchCount++
 			result.lacksReupload = result.lacksReupload || knownEntry.isPaired && body == nil
+			if knownEntry.isPaired && body == nil && len(listed.parts) == 0 && files.hasIncompleteUploadAfter(listed.paths, max(current.lastOrder, knownEntry.bodyOrder)) {
+				result.incompleteCount++
+			}
 			if body == nil || !knownEntry.isPaired && !isLateBody(knownEntry, body) {
 				continue
 			}
 			isDelayedUpload := body.isOverdue && (isFirstPart || body.checksum == knownEntry.checksum)
-			if len(listed.parts) > 0 && (!knownEntry.isPaired || isDelayedUpload) {
+			if len(listed.parts) > 0 && (!knownEntry.isPaired && (isFirstPart || !knownEntry.isChangedBy(body)) || isDelayedUpload) {
 				continue // The file is delayed, and has arrived only once.
 			}
 			// The same bytes are a retry if they have the same program date-time, or if the history has advanced since.
-			isChanged := knownEntry.isPaired && body.checksum != knownEntry.checksum && !(isFirstPart && body.checksum == knownEntry.firstPartChecksum)
+			isChanged := knownEntry.isChangedBy(body) && !(isFirstPart && body.checksum == knownEntry.firstPartChecksum)
 			if isChanged || listed.programDateTime.IsZero() && (!knownEntry.isPaired || body.order > current.lastOrder) {
 				result.reuploadCount++
 				if !knownEntry.isPaired {
@@ -129,7 +143,7 @@ func hasTimeConflict(knownEntry, listed listedEntry) bool {
 // isUnrelated reports whether the listing cannot be merged into the history.
 func (c comparison) isUnrelated() bool {
 	regressesWithoutMatch := c.regresses && c.matchCount == 0
-	startsNewSequence := c.isDisjoint && (c.hasShrunk || c.hasReplacedSection || c.isDistant || c.resumesAfterEnd)
+	startsNewSequence := c.isDisjoint && (c.hasShrunk || c.hasReplacedSection || c.hasDateJump || c.isDistant || c.resumesAfterEnd)
 	return c.hasPathConflict || regressesWithoutMatch || startsNewSequence
 }
 
@@ -139,6 +153,8 @@ func (c comparison) isRestart() bool {
 	case c.isUnrelated():
 		return c.hasBody
 	case c.hasConflictingBody, c.hasLaterRunBody && !c.advances:
+		return true
+	case c.followsRepeatedStart && c.incompleteCount > 0 && c.reuploadCount+c.incompleteCount == c.matchCount:
 		return true
 	case c.hasChangedBody:
 		// A second encoder's first bodies have the names of the oldest entries of a playlist that goes on.
@@ -173,16 +189,26 @@ func (c comparison) mayBeOvertaken(current *history, received *listing, now time
 // mayBeRestart reports whether a body that arrives later can make isRestart true.
 // It is false for a repeat of the current listing, whose names a restart may reuse.
 func (c comparison) mayBeRestart() bool {
-	return c.regresses || c.hasConflict || c.listedCount == 1 || c.followsRestart
+	return c.regresses || c.hasConflict || c.listedCount == 1 || c.followsRestart || c.followsRepeatedStart && c.incompleteCount > 0
 }
 
-// mayPrecedeAnotherProcess reports whether h and received have one segment each, with consecutive numbers and nothing else
+// mayPrecedeAnotherProcess reports whether h and received have one segment each, with rising numbers and nothing else
 // that connects them. Either the encoder's playlist has one entry, or it has restarted and its next playlist has two.
 func (h *history) mayPrecedeAnotherProcess(received *listing) bool {
 	if len(h.entries) != 1 || len(received.entries) != 1 || h.isEnded || received.isEnded || h.open != nil {
 		return false
 	}
 	previous, next := h.entries[0], received.entries[0]
-	continuesDate := !previous.programDateTime.IsZero() && (next.programDateTime.Sub(previous.programDateTime)-previous.duration).Abs() < maxFrameDuration
-	return next.number == previous.number+1 && !continuesDate && !next.discontinuity
+	continuesDate := !previous.programDateTime.IsZero() && (next.programDateTime.Sub(previous.programDateTime)-h.measureInterval(previous.number, next.number)).Abs() < maxFrameDuration
+	return next.number > previous.number && !continuesDate && !next.discontinuity
+}
+
+// isRestartConfirmedBy reports whether received extends candidate, which may be nil: a listing of one segment after the end of h whose
+// body has not arrived. Only a new process has a playlist that shrinks to one entry and then grows.
+func (h *history) isRestartConfirmedBy(candidate, received *listing, files *fileStore) bool {
+	if candidate == nil || len(candidate.entries) != 1 || len(received.entries) < 2 || received.getFirstNumber() != candidate.getFirstNumber() {
+		return false
+	}
+	compared := compareListing(h, candidate, files)
+	return compared.isDisjoint && compared.hasShrunk
 }

@@ -136,8 +136,9 @@ func (f *file) isDecryptionConfirmed(listed listedKey, body []byte) bool {
 }
 
 // isKeyLost reports whether key is not that of body, the segment of pending. A body need not be valid media, so a failed
-// decryption counts only if p has shown that it encrypts its segments, or if an upload that may have been the key has failed.
-func (p *process) isKeyLost(pending *entry, body, key *file) bool {
+// decryption counts only if p has shown that it encrypts its segments, or if an upload that may have been the key has
+// failed or is in flight.
+func (p *process) isKeyLost(pending *entry, body, key *file, files *fileStore) bool {
 	if len(key.data) != keySize || !pending.canVerifyKey(key.path, body.data) {
 		return false
 	}
@@ -146,10 +147,21 @@ func (p *process) isKeyLost(pending *entry, body, key *file) bool {
 	if followsRestore && key.measureKeyPadding(body.data) == 0 {
 		pending.needsConfirmedKey = true
 	}
-	if followsRestore || pending.needsConfirmedKey || key.failedReplacement.order > 0 || key.followsFailure && key.order > max(pending.listedOrder, body.order) {
+	lacksUpload := key.failedReplacement.order > 0 || key.followsFailure && key.order > max(pending.listedOrder, body.order) ||
+		files.isUploading(key.path, 0, key.order) || !files.failedAt[key.path].IsZero()
+	if followsRestore || pending.needsConfirmedKey || lacksUpload {
 		return !key.isDecryptionConfirmed(pending.keys[0], body.data)
 	}
 	return p.decryptedCount >= minDecryptedCount && key.measureKeyPadding(body.data) == 0
+}
+
+// mayUseMissedKey reports whether body, the segment of pending, may use a key that the publisher missed before it started:
+// key is the first upload of its path since then, and is not confirmed to decrypt body.
+func (a *Adapter) mayUseMissedKey(current *history, pending *entry, body, key *file) bool {
+	used := current.process.files[key.path].file
+	isFirstUpload := key.knownAt.IsZero() && (used == nil || used == key || !used.knownAt.IsZero()) && !bytes.Equal(key.data, a.restored.Resources[key.path])
+	return isFirstUpload && current.restart == nil && (a.isRestored || a.sources[current.path].hasMissedStart) &&
+		len(key.data) == keySize && pending.canVerifyKey(key.path, body.data) && !key.isDecryptionConfirmed(pending.keys[0], body.data)
 }
 
 // recordDecryption updates p.decryptedCount with body, the segment of pending, and its key.
@@ -158,6 +170,7 @@ func (p *process) recordDecryption(pending *entry, body, key *file) {
 	case p.decryptedCount >= minDecryptedCount:
 	case pending.canVerifyKey(key.path, body.data) && key.isDecryptionConfirmed(pending.keys[0], body.data):
 		p.decryptedCount++
+		key.hasDecrypted = true
 	default:
 		p.decryptedCount = 0
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/segment"
-	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 // keyRotation has 14 segments. The key changes at the numbers 5 and 8, and each is uploaded one segment earlier, as ffmpeg does.
@@ -80,6 +79,15 @@ func TestSegmentsOfAMissedKeyDoNotGetTheNextKey(t *testing.T) {
 }
 
 func TestSegmentOfAKeyThatAnEarlierReleaseMissedDoesNotGetTheNextKey(t *testing.T) {
+	checkMissedKeyWithoutEvidence(t, 5)
+}
+
+func TestSegmentOfAKeyThatIsMissedAfterOneSegmentDoesNotGetTheNextKey(t *testing.T) {
+	checkMissedKeyWithoutEvidence(t, 1)
+}
+
+// checkMissedKeyWithoutEvidence restores a snapshot without DecryptedPaths before the segment missedNumber, whose key is missed.
+func checkMissedKeyWithoutEvidence(t *testing.T, missedNumber int) {
 	const firstKey, missedKey, nextKey = "key            0", "key            1", "key            2"
 	f := newFixture(t)
 	e := f.startEncoder("x", 0, "a")
@@ -91,7 +99,7 @@ func TestSegmentOfAKeyThatAnEarlierReleaseMissedDoesNotGetTheNextKey(t *testing.
 		})
 	}
 	f.put("key", firstKey)
-	for range 5 {
+	for range missedNumber {
 		putSegment(firstKey)
 	}
 	snapshot := f.adapter.TakeSnapshot()
@@ -103,11 +111,33 @@ func TestSegmentOfAKeyThatAnEarlierReleaseMissedDoesNotGetTheNextKey(t *testing.
 		putSegment(nextKey)
 	}
 	f.advance(time.Second)
-	var violation error
 	for _, sealed := range f.published["a"] {
-		if string(sealed.Body) == encryptSegment(t, missedKey, fmt.Sprintf("%40d", 5)) {
-			violation = fmt.Errorf("segment 5 was published with the key %q, expected it to be withheld", sealed.Keys[0].Resource.Data)
+		if string(sealed.Body) == encryptSegment(t, missedKey, fmt.Sprintf("%40d", missedNumber)) {
+			t.Errorf("segment %d was published with the key %q, expected it to be withheld", missedNumber, sealed.Keys[0].Resource.Data)
 		}
 	}
-	testutil.ExpectFailure(t, "N327", violation)
+	if f.expectProblem(fmt.Sprintf("a_%d.ts cannot be published", missedNumber)); len(f.published["a"]) != missedNumber+4 {
+		t.Errorf("expected %d segments, got %d", missedNumber+4, len(f.published["a"]))
+	}
+}
+
+// An encoder may upload keys that only its player can unwrap, so that none decrypts a segment.
+func TestWrappedKeyThatRotatesAtARestartIsPublished(t *testing.T) {
+	f := newFixture(t)
+	e := f.startEncoder("x", 0, "a")
+	e.header = "#EXT-X-KEY:METHOD=AES-128,URI=\"key\"\n"
+	f.put("key", "wrapped key    0")
+	for range 12 {
+		e.runRound(func(rendition string, number int) {
+			if number == 5 {
+				f.restartPublisher()
+				f.put("key", "wrapped key    1")
+			}
+			f.put(e.getSegmentPath(rendition, number), encryptSegment(t, "key            0", fmt.Sprintf("%40d", number)))
+			e.putPlaylist(rendition, number)
+		})
+	}
+	if len(f.published["a"]) != 12 || len(f.problems) > 0 {
+		t.Errorf("expected 12 segments and no problem, got %d and %q", len(f.published["a"]), f.problems)
+	}
 }

@@ -25,15 +25,33 @@ func listFault(process int, offset time.Duration, fileKind, effect string, durat
 	return []uploadFault{{process, offset * time.Millisecond, fileKind, effect, duration * time.Millisecond}}
 }
 
-// checkScenario runs s with defaults for its zero fields. It fails for any violation.
-func checkScenario(t *testing.T, s encoderScenario) error {
+// applyDefaults returns s with defaults for its zero fields.
+func (s encoderScenario) applyDefaults() encoderScenario {
 	s.renditionCount, s.windowLength = cmp.Or(s.renditionCount, 1), cmp.Or(s.windowLength, 3)
 	s.numbering, s.bodyDelay = cmp.Or(s.numbering, "zero"), cmp.Or(s.bodyDelay, -2*time.Millisecond)
-	f, violations := s.findViolations(t)
+	return s
+}
+
+// checkScenario runs s with defaults for its zero fields. It fails for any violation.
+func checkScenario(t *testing.T, s encoderScenario) error {
+	f, violations := s.applyDefaults().findViolations(t)
 	if len(violations) > 0 {
 		return fmt.Errorf("violations %q, problems %q", violations, f.problems)
 	}
 	return nil
+}
+
+// expectViolations is checkScenario for the open bug id, which breaks exactly invariants, a sorted list.
+func expectViolations(t *testing.T, id string, s encoderScenario, invariants ...string) {
+	f, violations := s.applyDefaults().findViolations(t)
+	var violation error
+	if len(violations) > 0 {
+		violation = fmt.Errorf("violations %q, problems %q", violations, f.problems)
+		if !slices.Equal(slices.Sorted(maps.Keys(violations)), invariants) {
+			t.Fatalf("expected only the violations %q, got %v", invariants, violation)
+		}
+	}
+	testutil.ExpectFailure(t, id, violation)
 }
 
 func runScenarios(t *testing.T, scenarios map[string]encoderScenario) {
@@ -44,13 +62,10 @@ func runScenarios(t *testing.T, scenarios map[string]encoderScenario) {
 	}
 }
 
-// TestRandomSingleEncoderKeepsTheInvariants runs seeded scenarios. knownSeeds has the invariants that N295, N296 or N298 breaks in each seed.
+// TestRandomSingleEncoderKeepsTheInvariants runs seeded scenarios. knownSeeds has the invariants that N295 breaks in each seed.
 func TestRandomSingleEncoderKeepsTheInvariants(t *testing.T) {
 	knownSeeds := map[uint64]string{
-		148: "[section]", 481: "[missing discontinuity]", 507: "[missing discontinuity]", 704: "[extra discontinuity]",
-		848: "[missing discontinuity]", 932: "[order parts section]", 1174: "[extra discontinuity]", 1239: "[body extra discontinuity]",
-		1607: "[body extra discontinuity]", 1831: "[parts]", 2055: "[body]", 2168: "[section]", 2485: "[body]",
-		2549: "[body extra discontinuity]", 2599: "[body]", 2842: "[body]",
+		1607: "[body extra discontinuity]", 2055: "[body]", 2485: "[body]", 2549: "[extra discontinuity]", 2842: "[body]",
 	}
 	for seed := range testutil.SelectByMode[uint64](100, 3000) {
 		scenario := drawEncoderScenario(seed)
@@ -165,50 +180,175 @@ func TestDatedRestartAfterOneSegmentSurvivesALostUpload(t *testing.T) {
 }
 
 func TestUndatedRestartAfterOneSegmentSurvivesALostUpload(t *testing.T) {
-	testutil.ExpectFailure(t, "N295", checkScenario(t, encoderScenario{processes: listProcesses(1600, 8600), faults: listFault(1, 0, "media", "abort", 0)}))
+	runScenarios(t, map[string]encoderScenario{
+		"aborted":            {processes: listProcesses(1600, 8600), faults: listFault(1, 0, "media", "abort", 0)},
+		"slow":               {renditionCount: 2, processes: listProcesses(1600, 8600), faults: listFault(1, 0, "media", "slow", 3600)},
+		"after two segments": {processes: listProcesses(2600, 8600), faults: listFault(1, 0, "media", "abort", 0)},
+		"unpaired segment":   {bodyDelay: 40 * time.Millisecond, processes: listProcesses(2020, 8600), faults: listFault(1, 0, "media", "abort", 0)},
+	})
+}
+
+func TestFailedRetryOfTheFirstSegmentIsNoRestart(t *testing.T) {
+	for _, repeatsPlaylist := range []bool{false, true} { // The next segment is then on time, and otherwise late.
+		e := newFixture(t).startEncoder("x", 0, "a")
+		e.run(1)
+		e.advance(900 * time.Millisecond)
+		e.adapter.FailUpload(e.adapter.BeginUpload("a_0.ts", e.now), e.now)
+		if repeatsPlaylist {
+			e.putPlaylist("a", 0)
+			e.advance(100 * time.Millisecond)
+			e.putBoth("a", 1)
+			e.next++
+		} else {
+			e.run(1)
+		}
+		e.run(2)
+		e.expect(formatBodies("x", 0, 4), "a")
+	}
+}
+
+func TestRestartIsDetectedWhileSegmentsWaitForAResource(t *testing.T) {
+	lostResource := listFault(0, 0, "resource", "abort", 0)
+	runScenarios(t, map[string]encoderScenario{
+		"key":           {keyInterval: 3, bodyDelay: 2 * time.Millisecond, processes: listProcesses(1840, 8600), faults: lostResource},
+		"lost playlist": {keyInterval: 1000, processes: listProcesses(1410, 8600), faults: slices.Concat(lostResource, listFault(1, 0, "playlist", "abort", 0))},
+		"parts":         {hasParts: true, section: "first", bodyDelay: 40 * time.Millisecond, processes: listProcesses(8350, 12160), faults: lostResource},
+	})
+}
+
+func TestRestartWithHigherNumbersSurvivesALostUpload(t *testing.T) {
+	runScenarios(t, map[string]encoderScenario{
+		"slow first segment":  {numbering: "continued", processes: listProcesses(2600, 8600), faults: listFault(1, 0, "media", "slow", 1700)},
+		"skipped numbers":     {numbering: "clock", renditionCount: 2, processes: listProcesses(1600, 8600), faults: listFault(0, 0, "media", "abort", 0)},
+		"lost first playlist": {numbering: "continued", hasDates: true, processes: listProcesses(1600, 8600), faults: listFault(1, 0, "playlist", "abort", 0)},
+	})
+}
+
+func TestLateFirstSegmentWaitsForTheNextPlaylist(t *testing.T) {
+	testutil.Must(t, checkScenario(t, encoderScenario{hasDates: true, processes: listProcesses(1600, 8600),
+		faults: slices.Concat(listFault(0, 0, "media", "abort", 0), listFault(1, 0, "playlist", "abort", 0))}))
+}
+
+func TestRestartAfterOneSegmentSurvivesTwoLostUploads(t *testing.T) {
+	expectViolations(t, "N295", encoderScenario{processes: listProcesses(1600, 8600),
+		faults: slices.Concat(listFault(1, 0, "media", "abort", 0), listFault(1, 0, "playlist", "abort", 0))}, "missing discontinuity")
+}
+
+func TestSegmentsOfADiscardedTieAreReported(t *testing.T) {
+	scenario := encoderScenario{renditionCount: 1, windowLength: 3, wrapCount: 4, numbering: "continued", section: "open", bodyDelay: -40 * time.Millisecond,
+		processes: listProcesses(8070, 8010), faults: listFault(1, 0, "media", "burst", 3460)}
+	f, violations := scenario.findViolations(t)
+	if f.expectProblem("two encoders upload the same segment numbers"); violations["report"] != "" {
+		t.Errorf("%s; problems: %q", violations["report"], f.problems)
+	}
 }
 
 func TestPartThatIsDelayedForACycleOfNamesStaysInItsSegment(t *testing.T) {
-	testutil.ExpectFailure(t, "N296", checkScenario(t, encoderScenario{hasParts: true, wrapCount: 4, processes: listProcesses(8600, 8600), faults: listFault(1, 0, "media", "blocking", 2640)}))
+	unlisted := listProcesses(1000, 11020)
+	unlisted[1].downtime = 270 * time.Millisecond
+	runScenarios(t, map[string]encoderScenario{
+		"later cycle": {hasParts: true, wrapCount: 4, processes: listProcesses(8600, 8600), faults: listFault(1, 0, "media", "blocking", 2640)},
+		"earlier cycle": {hasParts: true, wrapCount: 7, windowLength: 5, bodyDelay: 40 * time.Millisecond, processes: listProcesses(17930),
+			faults: slices.Concat(listFault(0, 7390, "media", "burst", 3920), listFault(0, 7740, "media", "slow", 3330))},
+		"earlier process": {hasParts: true, wrapCount: 6, windowLength: 5, numbering: "appended", bodyDelay: 2 * time.Millisecond, processes: unlisted},
+	})
+}
+
+func TestSegmentThatIsDelayedForACycleOfNamesKeepsItsEntry(t *testing.T) {
+	testutil.Must(t, checkScenario(t, encoderScenario{wrapCount: 4, bodyDelay: -40 * time.Millisecond, processes: listProcesses(11520),
+		faults: slices.Concat(listFault(0, 2030, "media", "blocking", 3680), listFault(0, 2900, "media", "burst", 820))}))
+}
+
+func TestBurstOfWrappingNamesAfterARestartKeepsItsEntries(t *testing.T) {
+	const seed = 7662 // A burst of four segments with four names, while the encoder passes its predecessor's last number.
+	expectViolations(t, "N296", drawEncoderScenario(seed), "body", "missing discontinuity", "order")
+}
+
+func TestSegmentWaitsForAKeyWhoseUploadIsOvertaken(t *testing.T) {
+	runScenarios(t, map[string]encoderScenario{
+		"slow":   {keyInterval: 3, processes: listProcesses(9260, 8600), faults: listFault(1, 0, "resource", "slow", 3560)},
+		"killed": {keyInterval: 3, processes: listProcesses(4540, 8600), faults: listFault(0, 0, "resource", "slow", 4800)},
+	})
+}
+
+// pushByteRanges uploads the parts from the position start up to, but not including, end. The process is then killed.
+func (f *fixture) pushByteRanges(label string, start, end int) {
+	e := &partEncoder{fixture: f, label: label, usesByteRanges: true}
+	f.put("master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\na.m3u8\n")
+	var upload Upload
+	for position := start; position < end; position++ {
+		f.advance(partDuration)
+		index := position % partsPerSegment
+		if index == 0 {
+			upload = f.adapter.BeginUpload(fmt.Sprintf("s%d.m4s", position/partsPerSegment), f.now)
+		}
+		if prefix := e.formatParts(position-index, position+1); index < partsPerSegment-1 {
+			f.adapter.ObserveProgress(upload, []byte(prefix), f.now)
+		} else if err := f.complete(upload, prefix); err != nil {
+			f.t.Fatalf("upload %s: %v", upload.path, err)
+		}
+		e.putPlaylist(position)
+	}
+	if end%partsPerSegment > 0 {
+		f.adapter.FailUpload(upload, f.now)
+	}
+	f.advance(time.Second)
 }
 
 func TestRestartWithoutADiscontinuityTagMixesNoByteRanges(t *testing.T) {
+	for end := 13; end < 16; end++ {
+		f := newFixture(t)
+		f.pushByteRanges("x", 0, end)
+		f.pushByteRanges("y", 12, 20)
+		first := &partEncoder{label: "x"}
+		f.expect(first.formatSegments(3)+" "+first.formatParts(12, end)+" | y12y13y14y15 y16y17y18y19", "a")
+	}
+}
+
+func TestRestartedEncoderOfByteRangesKeepsItsFirstSegment(t *testing.T) {
 	f := newFixture(t)
-	f.put("master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\na.m3u8\n")
-	pushRanges := func(label string, start, end int) {
-		e := &partEncoder{fixture: f, label: label, usesByteRanges: true}
-		var upload Upload
-		for position := start; position < end; position++ {
-			f.advance(partDuration)
-			index := position % partsPerSegment
-			if index == 0 {
-				upload = f.adapter.BeginUpload(fmt.Sprintf("s%d.m4s", position/partsPerSegment), f.now)
-			}
-			if prefix := e.formatParts(position-index, position+1); index < partsPerSegment-1 {
-				f.adapter.ObserveProgress(upload, []byte(prefix), f.now)
-			} else {
-				testutil.Must(t, f.complete(upload, prefix))
-			}
-			e.putPlaylist(position)
-		}
-		if end%partsPerSegment > 0 {
-			f.adapter.FailUpload(upload, f.now)
-		}
-		f.advance(time.Second)
-	}
-	pushRanges("x", 0, 14)
-	pushRanges("y", 12, 20)
-	var violation error
-	if actual := f.describe("a"); strings.Contains(actual, "x13y14") {
-		violation = fmt.Errorf("a segment has parts of two processes: %s", actual)
-	}
-	testutil.ExpectFailure(t, "N297", violation)
+	f.pushByteRanges("x", 0, 24)
+	f.pushByteRanges("y", 0, 20)
+	f.expect((&partEncoder{label: "x"}).formatSegments(6)+" | "+(&partEncoder{label: "y"}).formatSegments(5), "a")
 }
 
 func TestFirstSegmentKeepsItsSectionThroughAnImmediateRestart(t *testing.T) {
 	processes := listProcesses(8600, 1100, 8600)
 	processes[2].downtime = 70 * time.Millisecond
-	testutil.ExpectFailure(t, "N298", checkScenario(t, encoderScenario{section: "start", hasDates: true, processes: processes}))
+	for _, hasDates := range []bool{false, true} {
+		scenario := encoderScenario{renditionCount: 1, windowLength: 3, numbering: "zero", bodyDelay: -2 * time.Millisecond, section: "start", hasDates: hasDates, processes: processes}
+		if f, violations := scenario.findViolations(t); len(violations)+len(f.problems) > 0 {
+			t.Errorf("hasDates=%t: violations %q, problems %q", hasDates, violations, f.problems)
+		}
+	}
+}
+
+// The second process is killed after it has listed the successor of the first one's last segment, which starts a tie.
+func TestLastSegmentKeepsItsSectionThroughAnImmediateRestart(t *testing.T) {
+	processes := listProcesses(6050, 7060, 8600)
+	processes[2].downtime = 70 * time.Millisecond
+	testutil.Must(t, checkScenario(t, encoderScenario{section: "start", processes: processes}))
+}
+
+func TestSegmentThatOnlyTheNextProcessListsGetsNoOtherSection(t *testing.T) {
+	scenarios := map[string]encoderScenario{}
+	for _, lifetime := range []time.Duration{1020, 8020} {
+		processes := listProcesses(lifetime, 8600)
+		processes[1].downtime = 300 * time.Millisecond
+		scenarios[processes[0].lifetime.String()] = encoderScenario{numbering: "appended", section: "start", processes: processes, faults: listFault(0, lifetime-100, "playlist", "abort", 0)}
+	}
+	runScenarios(t, scenarios)
+}
+
+func TestSectionIsLostTogetherWithTheSegmentOfItsDiscontinuity(t *testing.T) {
+	testutil.Must(t, checkScenario(t, encoderScenario{numbering: "appended", section: "start", processes: listProcesses(8600, 8600),
+		faults: slices.Concat(listFault(1, 0, "resource", "abort", 0), listFault(1, 0, "media", "abort", 0))}))
+}
+
+func TestSegmentWhoseSectionIsLostGetsNoneFromAnImmediateRestart(t *testing.T) {
+	processes := listProcesses(8600, 1100, 8600)
+	processes[2].downtime = 70 * time.Millisecond
+	expectViolations(t, "N298", encoderScenario{section: "start", processes: processes, faults: listFault(1, 0, "resource", "abort", 0)}, "section")
 }
 
 func TestRestartAfterALostFirstPlaylistGetsOneDiscontinuity(t *testing.T) {

@@ -112,6 +112,7 @@ func (s *source) applyListing(received *listing, files *fileStore) {
 	case current.isOpenSegmentRestartedBy(received, files) && !comparison.isRestart():
 		// A history starts with a complete segment, so the new process's parts stay stored until it lists one.
 		current.open.parts = current.open.parts[:min(len(current.open.parts), len(current.appended.bodies))]
+		current.appended.isRestarted = true
 		if comparison.advances {
 			s.startHistory(received).raiseFloor(current.floor)
 		} else if received.isEnded {
@@ -128,6 +129,8 @@ func (s *source) applyListing(received *listing, files *fileStore) {
 		s.startHistory(received).raiseFloor(current.findRepetitionEnd(received, files))
 	case comparison.isRestart():
 		s.candidate, s.deferred = received, append(s.deferred[max(0, len(s.deferred)+1-maxListedCount):], received)
+	case current.isRestartConfirmedBy(s.candidate, received, files):
+		s.startHistory(s.candidate).merge(received)
 	case comparison.isUnrelated():
 		s.candidate = received
 	case current.mayPrecedeAnotherProcess(received):

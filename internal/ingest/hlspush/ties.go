@@ -379,6 +379,11 @@ func (s *source) discardTie(files *fileStore, kept ...*file) {
 			files.remove(body.path)
 		}
 	}
+	first, last := s.tie.listings[0].getLastNumber(), s.tie.listings[0].getLastNumber()
+	for _, held := range s.tie.listings {
+		first, last = min(first, held.getLastNumber()), max(last, held.getLastNumber())
+	}
+	files.reportProblem("segments %d to %d of %s may be from either of two encoders; those whose encoder is unknown were not published", first, last, s.path)
 	s.getHistory().process.hasReturned, s.tie.rival.process.isReported, s.tie = true, true, nil
 	files.revision++
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -12,6 +13,8 @@ const (
 	minQueueDelay = 10 * time.Millisecond
 	// minPauseDelay is the wait that shows a pause of the process, and so a new backlog. A busy machine stays below it.
 	minPauseDelay = 500 * time.Millisecond
+	// minIdleDuration is the wait for a client's next bytes which shows that it has sent its whole backlog. It is shorter than a part.
+	minIdleDuration = 50 * time.Millisecond
 	// backlogResponseTimeout bounds the wait for one connection of the backlog, and backlogTimeout that for all.
 	backlogResponseTimeout = 50 * time.Millisecond
 	backlogTimeout         = 5 * time.Second
@@ -53,7 +56,7 @@ func (l *backlogListener) Accept() (net.Conn, error) {
 		return socket, nil
 	}
 	answered := make(chan struct{})
-	l.previous = &queuedConn{socket, l.deadline, delay, answered, sync.OnceFunc(func() { close(answered) })}
+	l.previous = &queuedConn{Conn: socket, deadline: l.deadline, delay: delay, answered: answered, markAnswered: sync.OnceFunc(func() { close(answered) })}
 	return l.previous, nil
 }
 
@@ -64,6 +67,17 @@ type queuedConn struct {
 	delay        time.Duration
 	answered     chan struct{}
 	markAnswered func()
+	// hasRequest is true from the first GetQueueDelay, and hasCaughtUp once the client has been idle after that.
+	hasRequest, hasCaughtUp atomic.Bool
+}
+
+func (c *queuedConn) Read(buffer []byte) (int, error) {
+	startedAt := time.Now()
+	byteCount, err := c.Conn.Read(buffer)
+	if byteCount > 0 && c.hasRequest.Load() && time.Since(startedAt) >= minIdleDuration {
+		c.hasCaughtUp.Store(true)
+	}
+	return byteCount, err
 }
 
 func (c *queuedConn) Write(data []byte) (int, error) {
@@ -77,10 +91,11 @@ func (c *queuedConn) Close() error {
 }
 
 // GetQueueDelay returns how long the connection of the request with ctx waited in the backlog of OrderBacklog. It returns 0
-// for other connections, and after backlogTimeout.
+// for other connections, after backlogTimeout, and for the later requests of a connection once its client has been idle.
 func GetQueueDelay(ctx context.Context) time.Duration {
 	if c := unwrapConn(GetConnection(ctx)); c != nil {
-		if queued, isQueued := c.Conn.(*queuedConn); isQueued && time.Now().Before(queued.deadline) {
+		if queued, isQueued := c.Conn.(*queuedConn); isQueued && time.Now().Before(queued.deadline) && !queued.hasCaughtUp.Load() {
+			queued.hasRequest.Store(true)
 			return queued.delay
 		}
 	}

@@ -1,0 +1,42 @@
+package listener
+
+import (
+	"io"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/testutil"
+)
+
+func TestPersistentConnectionLeavesTheBacklogOnceItIsIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const delay, partDuration = 15 * time.Second, 100 * time.Millisecond
+		client, server := net.Pipe()
+		defer client.Close()
+		queued := &queuedConn{Conn: server, deadline: time.Now().Add(backlogTimeout), delay: delay}
+		ctx := AttachConnection(t.Context(), &Conn{Conn: queued})
+		for _, request := range []struct {
+			description            string
+			idleDuration, expected time.Duration
+		}{
+			{"the first request, after the round trips of TLS", partDuration, delay},
+			{"a pipelined request", 0, delay},
+			{"a request that directly follows a response", time.Millisecond, delay},
+			{"the next live part", partDuration, 0},
+			{"the playlist of that part", 0, 0},
+		} {
+			time.AfterFunc(request.idleDuration, func() { io.WriteString(client, "x") })
+			_, err := queued.Read(make([]byte, 1))
+			testutil.Must(t, err)
+			if actual := GetQueueDelay(ctx); actual != request.expected {
+				t.Errorf("%s: expected a queue delay of %s, got %s", request.description, request.expected, actual)
+			}
+			// net/http reads during a slow handler, and interrupts that read with a deadline.
+			testutil.Must(t, queued.SetReadDeadline(time.Now().Add(partDuration)))
+			queued.Read(make([]byte, 1))
+			testutil.Must(t, queued.SetReadDeadline(time.Time{}))
+		}
+	})
+}

@@ -8,3 +8,6 @@
 The failed run did not record the file, but setting it to 1 by hand gives the same failure.
 
 **Change.** The test waits until the file holds 0 before each signal. Its limits are unchanged.
+
+**The same precondition elsewhere.** `TestConnectionsOfALostMachineAreResetAndItsNeighborServesItsAddresses` requires that a returning machine loses the election, and so needs a healthy neighbor. It failed when the neighbor had been paused for 0.6 s.
+It now waits for the neighbor's track file, and passes after that pause.

@@ -34,6 +34,18 @@ func (f *fixture) setTiers(target testOrigin, tiers ...[]uint64) {
 		}
 	}
 	target.SetNeighbors(neighbors)
+	// On a busy machine, the handshakes of parallel tests would outlast a survey, and these relays would count as unreachable.
+	for tierCount := range tiers {
+		for _, relay := range target.listRelays(tierCount) {
+			f.waitUntil(relay.Name+" is connected", func() bool {
+				if relay.Address == target.address {
+					return true
+				}
+				_, err := relay.connection.Connect(f.t.Context())
+				return err == nil
+			})
+		}
+	}
 }
 
 func TestOriginInAMinorityKeepsAWriterBehindASlowLink(t *testing.T) {

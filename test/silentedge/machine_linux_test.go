@@ -87,11 +87,11 @@ func (p pair) waitForTrackFile(name, expected string, timeout time.Duration) {
 	})
 }
 
-// waitUntilOwnerIsAvailable waits until the owner has its full priority, without which its keepalived rightly leaves
-// the addresses to the neighbor. An edge reports that only after an fsync, and not for 25 s after a pause of the machine.
-func (p pair) waitUntilOwnerIsAvailable() {
+// waitUntilAvailable waits until the edge called name has its full priority, without which its keepalived rightly leaves
+// the addresses to the other machine. An edge reports that only after an fsync, and not for 25 s after a pause of the machine.
+func (p pair) waitUntilAvailable(name string) {
 	p.t.Helper()
-	p.waitForTrackFile("edge-1", "0\n", time.Minute)
+	p.waitForTrackFile(name, "0\n", time.Minute)
 }
 
 func TestConnectionsOfALostMachineAreResetAndItsNeighborServesItsAddresses(t *testing.T) {
@@ -103,6 +103,7 @@ func TestConnectionsOfALostMachineAreResetAndItsNeighborServesItsAddresses(t *te
 
 		// When the machine returns, it claims every address, but its edge has no media yet.
 		p.waitForTrackFile("edge-1", "1\n", waitTimeout)
+		p.waitUntilAvailable("edge-2")
 		testutil.Must(t, errors.Join(p.owner.SetCut(false), p.owner.WaitForAddresses()))
 		time.Sleep(2 * time.Second) // The probes of the returned machine end.
 		for _, connection := range unaffected {
@@ -117,9 +118,9 @@ func TestConnectionsAreResetWhenAnAddressLeavesAHealthyMachineAndReturns(t *test
 	testutil.RunInParallel(t)
 	runWithPair(t, func(p pair) {
 		for range testutil.SelectByMode(1, 10) {
-			p.waitUntilOwnerIsAvailable()
+			p.waitUntilAvailable("edge-1")
 			p.requireReset(p.openConnections(p.owner, "edge-1"), func() error { return p.owner.SignalKeepalived(syscall.SIGSTOP) })
-			p.waitUntilOwnerIsAvailable()
+			p.waitUntilAvailable("edge-1")
 			// The owner never loses the address, so only the neighbor sees this move.
 			p.requireReset(p.openConnections(p.owner, "edge-2"), func() error { return p.owner.SignalKeepalived(syscall.SIGCONT) })
 			p.waitForOwners()

@@ -23,9 +23,11 @@ func TestApprovedAbortEndsAWaitingResponseAfterItsHeader(t *testing.T) {
 				ApproveAbort: func(result *transport.Result, _, _ time.Time) bool { return result.DeliveryObserver == observer },
 			})
 			f.SetSendRate(1)
-			for range 2 { // The first response uses up the send rate's burst, so the second has not begun at its abort.
+			for index := range 2 { // The first response uses up the send rate's burst, so the second has not begun at its abort.
 				response, err := f.client.Get(f.url + "/abortable")
 				requireNoError(t, err)
+				// A client that reads during the first sendfile can receive the whole body in that one call.
+				f.waitForStats("an aborted response", func(transport.Stats) bool { return int(observer.abortedCount.Load()) > index })
 				if _, err := io.Copy(io.Discard, response.Body); response.StatusCode != http.StatusOK || err == nil {
 					t.Fatalf("expected status 200 and an interrupted body, got %d and error %v", response.StatusCode, err)
 				}

@@ -8,7 +8,12 @@
 
 **Fix.** That entry now gets its own encoder's section.
 
-**Still open.** If the second encoder's first playlists arrive between two variants' uploads of one segment, that segment precedes the apparent restart in one variant and follows it in the other, and each gets a gap.
-Avoiding it means delaying every restart by a segment, until the first encoder is overdue, which was not tried.
+**Within a round.** If the second encoder's first playlists arrived between two variants' uploads of one segment, that segment preceded the apparent restart in one variant and followed it in the other, and each got a gap.
+A variant that lacks the segment that another has just listed now defers its restart until that segment arrives, or for 200 ms from the other's listing. A live encoder that has really restarted is never that early, so it does not wait.
 
-**Test.** `TestSegmentThatWaitsForASecondEncodersSectionIsPublished` in `internal/ingest/hlspush`. The expected failure is `TestSecondEncoderBetweenTwoVariantsOfTheFirstCausesNoGap`. The reproduction, which is a race, failed in one of two runs.
+**Failed attempt.** Deferring alone lost the awaited segment, because the restart closed its history before pairing, and made the second encoder's section look older than the restart. The entry is now paired like one of a tie, and the restart keeps its position in the order of uploads.
+
+**Still open.** Variants whose uploads are over 200 ms apart still get the gaps. A longer wait would delay every restart that follows a process which died within a round, and let the new process's second playlist arrive while its first is undecided.
+
+**Test.** `TestSegmentThatWaitsForASecondEncodersSectionIsPublished`, `TestSecondEncoderBetweenTwoVariantsOfTheFirstCausesNoGap` and `TestRestartWithinARoundOfItsPredecessorIsPublished` in `internal/ingest/hlspush`.
+The expected failure is `TestSecondEncoderBetweenTwoDistantVariantsOfTheFirstCausesNoGap`. The reproduction with ffmpeg is a race, so a scripted encoder checked the second fix on real processes.

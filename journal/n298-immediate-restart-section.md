@@ -9,10 +9,14 @@ A last segment that was held in a tie was lost instead, with a report, which ffm
 
 **Fix.** A first segment reserves the unused section that preceded it. If that is replaced, the segment waits until the next playlist shows a new process, and then keeps its own; otherwise it takes the replacement after three target durations.
 A segment that precedes both a replaced section and a listed discontinuity gets its predecessor's section, or is withheld if it has no predecessor. A failed upload applies to every segment until one after the discontinuity is paired.
+A section that follows both a failed upload and the process's only segment waits for the next playlist, which shows whether it was a retry.
+
+**Cost.** That retry delays the first segment by one segment duration.
 
 **Failed attempt.** A segment that had already found its section missing also kept "its own" at first, which was the previous process's. The model found that, and such a segment stays withheld.
 
-**Still open.** The process's own section is lost too, and the next process's arrives within 0.75 segment durations of the segment. Until the next playlist, a retry of the lost upload is the same request. Waiting for that playlist was not tried.
+**Still open.** With further faults, such as bursts or a missed restart, a segment next to the restart can still get the other process's section: in 8 of 24,000 generated scenarios. In the tested one, the parts of a killed process are still held
+when the next section has waited its three target durations without a playlist, as the replacement of a single process would.
 
-**Tests.** `TestFirstSegmentKeepsItsSectionThroughAnImmediateRestart`, `TestLastSegmentKeepsItsSectionThroughAnImmediateRestart`, `TestSegmentThatOnlyTheNextProcessListsGetsNoOtherSection` and `TestSectionIsLostTogetherWithTheSegmentOfItsDiscontinuity`
-in `internal/ingest/hlspush`. `TestSegmentWhoseSectionIsLostGetsNoneFromAnImmediateRestart` is expected to fail.
+**Tests.** `TestFirstSegmentKeepsItsSectionThroughAnImmediateRestart`, `TestLastSegmentKeepsItsSectionThroughAnImmediateRestart`, `TestSegmentThatOnlyTheNextProcessListsGetsNoOtherSection`, `TestSectionIsLostTogetherWithTheSegmentOfItsDiscontinuity`,
+`TestSegmentWhoseSectionIsLostGetsNoneFromAnImmediateRestart` and `TestFirstSegmentWaitsForTheRetryOfItsSection` in `internal/ingest/hlspush`. `TestWithheldPartsKeepTheirSectionThroughARestart` is expected to fail.

@@ -157,6 +157,7 @@ func (a *Adapter) CompletePlaylist(upload Upload, parsed Playlist, now time.Time
 		received.queueDelay = now.Sub(a.queuedAt)
 	}
 	owner.isUploaded = true
+	owner.roundEnd = a.findRoundEnd(owner)
 	if received.hasByteRanges() {
 		a.hasByteRanges.Store(true)
 	}
@@ -171,7 +172,7 @@ func (a *Adapter) CompletePlaylist(upload Upload, parsed Playlist, now time.Time
 // HasPendingEntries reports whether a listed segment or part may still be appended.
 func (a *Adapter) HasPendingEntries() bool {
 	for _, owner := range a.sources {
-		if owner.successor != nil || owner.tie != nil || slices.ContainsFunc(owner.histories, func(current *history) bool { return current.floor <= current.getLastNumber() || current.open != nil }) {
+		if owner.successor != nil || owner.tie != nil || owner.candidate != nil && !owner.roundEnd.IsZero() || slices.ContainsFunc(owner.histories, func(current *history) bool { return current.floor <= current.getLastNumber() || current.open != nil }) {
 			return true
 		}
 	}

@@ -320,3 +320,20 @@ func (a *Adapter) isUsedByOverlappingProcess(current *history, stored *file) boo
 	}
 	return false
 }
+
+// findRoundEnd returns until when the process of owner may still list the segment that another source of its run has listed,
+// or the zero time if it lacks none.
+func (a *Adapter) findRoundEnd(owner *source) (end time.Time) {
+	current := owner.getHistory()
+	if current == nil || current.run == nil || current.isEnded {
+		return end
+	}
+	for _, other := range a.sources {
+		for _, sibling := range slices.Concat(other.superseded, other.histories) {
+			if sibling.run == current.run && sibling.getLastNumber() == current.getLastNumber()+1 {
+				end = getLaterTime(end, sibling.getLastEntry().arrivedAt.Add(settleDelay))
+			}
+		}
+	}
+	return end
+}

@@ -85,6 +85,7 @@ func (a *Adapter) findResource(kind string, paths []string, current *history, pe
 		a.files.revision++
 		stored = nil
 	}
+	replacesLostSection := kind == kindSection && stored != nil && stored.followsFailure && stored.order > body.order && len(current.entries) == 1 && current.process.files[path].file == nil
 	mayUseMissedKey := kind == kindKey && stored != nil && a.mayUseMissedKey(current, pending, body, stored)
 	// A wrong key gives a padding of one byte in 1 of 256 segments, so a segment that has waited needs more evidence than that.
 	usesMissedKey := mayUseMissedKey && stored.hasDecrypted && (stored.measureKeyPadding(body.data) == 0 || pending.resourceError != nil)
@@ -106,7 +107,7 @@ func (a *Adapter) findResource(kind string, paths []string, current *history, pe
 		return nil, fmt.Errorf("its %s %s was uploaded only for a later discontinuity", kind, path)
 	case a.files.isUploading(path, stored.order, max(pending.listedOrder, body.order)) && !(current.isClosed && kind == kindSection && stored == current.process.files[path].file):
 		return nil, fmt.Errorf("the upload of its %s %s %w", kind, path, errUploading)
-	case stored.order > current.lastOrder && current.wasResourceMissing(path, stored.completedAt.Add(-pending.duration*3/4)):
+	case stored.order > current.lastOrder && (replacesLostSection || current.wasResourceMissing(path, stored.completedAt.Add(-pending.duration*3/4))):
 		// Only a later listing of this history shows that the encoder did not restart.
 		return nil, fmt.Errorf("its %s %s arrived so late that it may be from the next encoder process", kind, path)
 	case precedesRestart && now.Sub(pending.listedAt) < a.getReorderTimeout():

@@ -348,7 +348,22 @@ func TestSectionIsLostTogetherWithTheSegmentOfItsDiscontinuity(t *testing.T) {
 func TestSegmentWhoseSectionIsLostGetsNoneFromAnImmediateRestart(t *testing.T) {
 	processes := listProcesses(8600, 1100, 8600)
 	processes[2].downtime = 70 * time.Millisecond
-	expectViolations(t, "N298", encoderScenario{section: "start", processes: processes, faults: listFault(1, 0, "resource", "abort", 0)}, "section")
+	testutil.Must(t, checkScenario(t, encoderScenario{section: "start", processes: processes, faults: listFault(1, 0, "resource", "abort", 0)}))
+}
+
+func TestFirstSegmentWaitsForTheRetryOfItsSection(t *testing.T) {
+	e := newFixture(t).startEncoder("x", 0, "a")
+	e.header = "#EXT-X-MAP:URI=\"init.mp4\"\n"
+	e.adapter.FailUpload(e.adapter.BeginUpload("init.mp4", e.now), e.now)
+	e.run(1)
+	e.put("init.mp4", "xinit")
+	e.run(3)
+	e.expect(formatBodies("x", 0, 4), "a")
+}
+
+func TestWithheldPartsKeepTheirSectionThroughARestart(t *testing.T) {
+	const seed = 11989 // A process sends its parts in one burst and is killed, and its successor is silent for 5 s after its section.
+	expectViolations(t, "N298", drawEncoderScenario(seed), "section")
 }
 
 func TestRestartAfterALostFirstPlaylistGetsOneDiscontinuity(t *testing.T) {

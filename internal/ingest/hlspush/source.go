@@ -28,6 +28,8 @@ type source struct {
 	firstListedAt, listedAt time.Time
 	targetDuration          time.Duration
 	hasPaired               bool
+	// roundEnd is the result of findRoundEnd at the newest listing, or zero if that listing has advanced. No restart begins before it.
+	roundEnd time.Time
 	// firstAppended is the first entry that this process appended, or nil.
 	firstAppended *entry
 	// isUploaded is false while all listings come from deriveSubtitleListing.
@@ -125,6 +127,8 @@ func (s *source) applyListing(received *listing, files *fileStore) {
 		}
 	case (!comparison.advances || comparison.hasChangedBody) && current.isContinuedOnTime(received, comparison):
 		current.merge(received) // A changed body is from a second encoder.
+	case comparison.isRestart() && comparison.regresses && received.getArrivalTime().Before(s.roundEnd) && received.readDelay == 0:
+		s.candidate = received // The previous process may be live, and about to complete its round.
 	case comparison.isRestart() && !comparison.mayBeOvertaken(current, received, received.receivedAt):
 		s.startHistory(received).raiseFloor(current.findRepetitionEnd(received, files))
 	case comparison.isRestart():
@@ -140,8 +144,14 @@ func (s *source) applyListing(received *listing, files *fileStore) {
 		s.startHistory(received).raiseFloor(current.getLastNumber() + 1)
 	default:
 		mayBeFromRival := !current.isAdvancedBy(received) && s.findRival(received, files) != nil
+		lastOrder := current.lastOrder
 		current.merge(received)
 		if comparison.advances {
+			if s.candidate != nil && s.candidate.getArrivalTime().Before(s.roundEnd) && compareListing(current, s.candidate, files).isRestart() {
+				// The restart follows at once. The uploads of its process preceded received.
+				current.getLastEntry().wasHeld, current.lastOrder = true, lastOrder
+			}
+			s.roundEnd = time.Time{}
 			// The body that shows a second encoder may follow a listing of the first.
 			if s.candidate == nil || len(s.deferred) > 0 || received.receivedAt.Sub(s.candidate.receivedAt) > settleDelay {
 				s.candidate, s.deferred = nil, nil
@@ -187,6 +197,7 @@ func (s *source) reviewCandidate(files *fileStore, now time.Time) {
 	}
 	switch {
 	case s.candidate == nil:
+	case now.Before(s.roundEnd) && s.candidate.readDelay == 0:
 	case now.Sub(s.candidate.receivedAt) > candidateTimeout:
 		s.candidate = nil
 	default:

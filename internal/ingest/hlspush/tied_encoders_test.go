@@ -114,13 +114,46 @@ func TestSegmentThatWaitsForASecondEncodersSectionIsPublished(t *testing.T) {
 }
 
 func TestSecondEncoderBetweenTwoVariantsOfTheFirstCausesNoGap(t *testing.T) {
+	for _, delay := range []time.Duration{0, 30 * time.Millisecond, 150 * time.Millisecond} {
+		for _, renditions := range [][]string{{"a", "b"}, {"a", "b", "c"}} {
+			if err := checkSecondEncoderWithinARound(t, delay, renditions...); err != nil {
+				t.Errorf("delay=%s: %v", delay, err)
+			}
+		}
+	}
+}
+
+func TestSecondEncoderBetweenTwoDistantVariantsOfTheFirstCausesNoGap(t *testing.T) {
+	testutil.ExpectFailure(t, "N259", checkSecondEncoderWithinARound(t, 300*time.Millisecond, "a", "b"))
+}
+
+func TestRestartWithinARoundOfItsPredecessorIsPublished(t *testing.T) {
 	f := newFixture(t)
 	first := f.startSectionEncoder("x", 0, "a", "b")
 	first.run(7)
 	f.advance(time.Second)
 	first.putBoth("a", 7)
-	f.startSectionEncoder("y", 0, "a", "b").putRound()
-	first.putBoth("b", 7)
+	second := f.startSectionEncoder("y", 0, "a", "b")
+	second.putRound()
+	second.run(3)
+	f.expectMatchingResources()
+	f.expect(formatBodies("x", 0, 8)+" | "+formatBodies("y", 0, 4), "a")
+	f.expect(formatBodies("x", 0, 7)+" gap | "+formatBodies("y", 0, 4), "b")
+}
+
+// checkSecondEncoderWithinARound starts a second encoder after the first has sent segment 7 of rendition a, and delay before it sends
+// those of the other renditions. It returns an error for a gap.
+func checkSecondEncoderWithinARound(t *testing.T, delay time.Duration, renditions ...string) error {
+	f := newFixture(t)
+	first := f.startSectionEncoder("x", 0, renditions...)
+	first.run(7)
+	f.advance(time.Second)
+	first.putBoth("a", 7)
+	f.startSectionEncoder("y", 0, renditions...).putRound()
+	f.advance(delay)
+	for _, name := range renditions[1:] {
+		first.putBoth(name, 7)
+	}
 	first.next++
 	first.run(3)
 	f.expectMatchingResources()
@@ -134,7 +167,7 @@ func TestSecondEncoderBetweenTwoVariantsOfTheFirstCausesNoGap(t *testing.T) {
 			violation = fmt.Errorf("rendition %s has a gap although no upload was lost: %s", name, actual)
 		}
 	}
-	testutil.ExpectFailure(t, "N259", violation)
+	return violation
 }
 
 func TestRestartBeforeTheFirstPlaylistIsNoSecondEncoder(t *testing.T) {

@@ -19,6 +19,43 @@ const (
 	maxBufferDuration = 15 * time.Second
 )
 
+// measureReplay returns the media time that the player showed in an outage after it had played all new media. An encoder that is killed between
+// two variants' uploads leaves one more segment in one of them, and a player can switch to that variant at any time of the outage.
+func (r *recording) measureReplay(stopTime, restartTime time.Time) time.Duration {
+	const lastSegmentTimeout = 2 * time.Second // A stalled player has shown a segment of 1 s within this time.
+	from, highestMSNs := stopTime.Add(maxBufferDuration), map[bool]uint64{}
+	for _, receipt := range r.getReceipts() {
+		if receipt.time.Before(restartTime) && receipt.id.msn > highestMSNs[receipt.id.isAudio] {
+			highestMSNs[receipt.id.isAudio] = receipt.id.msn
+			if end := receipt.time.Add(lastSegmentTimeout); end.After(from) {
+				from = end
+			}
+		}
+	}
+	return r.measurePlayback(from, restartTime).played
+}
+
+func TestOnlyANewSegmentMayPlayLateInAnOutage(t *testing.T) {
+	stopTime := time.Now()
+	for name, testCase := range map[string]struct {
+		lateMSN                uint64
+		receiptDelay, expected time.Duration
+	}{
+		"new segment":      {8, 20 * time.Second, 0},
+		"repeated segment": {7, 20 * time.Second, time.Second},
+		"older segment":    {6, 20 * time.Second, time.Second},
+		"later playback":   {8, 18 * time.Second, time.Second},
+	} {
+		observed := recording{
+			receipts: []segmentReceipt{{id: segmentID{msn: 7}, time: stopTime}, {id: segmentID{msn: testCase.lateMSN}, time: stopTime.Add(testCase.receiptDelay)}},
+			samples:  []positionSample{{stopTime.Add(20 * time.Second), 5}, {stopTime.Add(21 * time.Second), 6}},
+		}
+		if actual := observed.measureReplay(stopTime, stopTime.Add(30*time.Second)); actual != testCase.expected {
+			t.Errorf("%s: expected a replay of %v, got %v", name, testCase.expected, actual)
+		}
+	}
+}
+
 func TestPlayersContinueAfterEncoderInterruption(t *testing.T) {
 	t.Parallel()
 	// docs/players.md gives the defects of the players that a case omits.
@@ -63,7 +100,7 @@ func TestPlayersContinueAfterEncoderInterruption(t *testing.T) {
 			time.Sleep(recoveryDuration)
 			for _, observed := range viewers {
 				requirePlayback(t, observed, stopTime, testCase.outage+promisedDelay)
-				if played := observed.measurePlayback(stopTime.Add(maxBufferDuration), restartTime).played; played > 0 {
+				if played := observed.measureReplay(stopTime, restartTime); played > 0 {
 					t.Errorf("%s replayed %v during the outage", observed.player.name, played)
 				}
 				if segmentURL := observed.findRepeatedReceipt(stopTime); segmentURL != "" {

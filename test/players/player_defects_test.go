@@ -2,7 +2,9 @@ package players
 
 import (
 	"fmt"
+	"math"
 	"net/http"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -69,6 +71,8 @@ func TestVideoJSKeepsItsLanguageWhenItsEdgeCrashes(t *testing.T) {
 	const secondTrack = "videojs.getAllPlayers()[0].audioTracks()[1]"
 	for _, observed := range viewers {
 		browsertest.Evaluate[chromedp.Void](t, observed.tab, "{"+secondTrack+".enabled = true}")
+		browsertest.Evaluate[chromedp.Void](t, observed.tab, // See journal/n320-videojs-stops-its-audio-loader.md.
+			"void videojs.getAllPlayers()[0].tech(true).on('usage', ({name}) => name.endsWith('download-exclusion') && console.warn(name))")
 	}
 	checkLanguage := func(observed viewer) error {
 		if !browsertest.Evaluate[bool](t, observed.tab, secondTrack+".enabled") {
@@ -94,7 +98,7 @@ func TestVideoJSKeepsItsLanguageWhenItsEdgeCrashes(t *testing.T) {
 }
 
 // waitForPlaybackOrAudioStop is waitUntilPlaying for one player of parts, but returns an error
-// if the player stays frozen for steadyDuration while it reloads only its video playlist.
+// if the player stays frozen for steadyDuration while it reloads only its video playlist, although no edge has held or refused an audio playlist.
 func waitForPlaybackOrAudioStop(t *testing.T, observed viewer) (violation error) {
 	t.Helper()
 	countAudioReloads := func() int {
@@ -108,11 +112,39 @@ func waitForPlaybackOrAudioStop(t *testing.T, observed viewer) (violation error)
 		}
 		from := now.Add(-steadyDuration)
 		err := observed.checkPlayback(from, now, maxSteadyFreeze)
-		if audioReloadTime.Before(from) && videoCount > videoReloadCount && observed.measurePlayback(from, now).played == 0 {
+		if audioReloadTime.Before(from) && videoCount > videoReloadCount && observed.measurePlayback(from, now).played == 0 && observed.countUnansweredAudioReloads() == 0 {
 			violation = fmt.Errorf("no reload of an audio playlist for %v: %w", now.Sub(audioReloadTime), err)
 			return nil
 		}
 		return err
 	})
 	return violation
+}
+
+var audioReloadPattern = regexp.MustCompile(`(?m)^\S+ (\S+) http\S*/audio[^/]*/parts\.m3u8`)
+
+// countUnansweredAudioReloads returns the number of requests for an audio playlist of parts that are pending or got an error status.
+func (r *recording) countUnansweredAudioReloads() (count int) {
+	for _, match := range audioReloadPattern.FindAllStringSubmatch(r.formatLog(math.MaxInt), -1) {
+		switch event := match[1]; {
+		case event == "GET":
+			count++
+		case event == "200", strings.HasPrefix(event, "net::"):
+			count--
+		}
+	}
+	return count
+}
+
+func TestHeldAndRefusedAudioReloadsCountAsUnanswered(t *testing.T) {
+	for events, expected := range map[string]int{"GET 200": 0, "GET net::ERR_CONNECTION_REFUSED": 0, "GET GET 200": 1, "GET 503": 1} {
+		var observed recording
+		observed.logf("GET http://edge/video/parts.m3u8")
+		for event := range strings.FieldsSeq(events) {
+			observed.logf("%s http://edge/audio-2/parts.m3u8?_HLS_msn=7", event)
+		}
+		if actual := observed.countUnansweredAudioReloads(); actual != expected {
+			t.Errorf("%s: expected %d unanswered reloads, got %d", events, expected, actual)
+		}
+	}
 }

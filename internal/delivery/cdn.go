@@ -26,7 +26,8 @@ const formParameter, chromiumFormName, gstreamerFormName = "player", "chromium",
 // ffmpegFormName selects the standard playlist, but a redirect from a stopped variant, which ffmpeg and mpv do not leave by themselves.
 const ffmpegFormName = "ffmpeg"
 
-// scriptFormName selects the standard playlist, but 410 for a stopped variant. hls.js does not leave gaps in a playlist with parts.
+// scriptFormName selects 410 for a stopped variant, because hls.js does not leave gaps in a playlist with parts, and
+// that playlist's scriptWindow.
 const scriptFormName = "script"
 
 var sharedForms = map[string]int{chromiumFormName: formUndated, gstreamerFormName: formGStreamer}
@@ -189,7 +190,11 @@ func (h *Handler) serveSharedMediaPlaylist(request *transport.Request, t *target
 	if prepared.permitsDelta(reload.reloadDirectives) {
 		formIndex |= formDelta
 	}
-	return respond(newResponse(http.StatusOK, contentTypePlaylist, formatSharedLifetime(lifetime), prepared.forms[formIndex]().whole.Body()))
+	getForm := prepared.forms[formIndex]
+	if name == scriptFormName && prepared.parts != nil {
+		getForm = prepared.parts.getNumbered().selectForms(reload.reloadDirectives).shared
+	}
+	return respond(newResponse(http.StatusOK, contentTypePlaylist, formatSharedLifetime(lifetime), getForm().whole.Body()))
 }
 
 // formatSharedLifetime returns a playlist's Cache-Control, with at least one second for shared caches. Browsers
@@ -214,10 +219,10 @@ func (h *Handler) overflowJoin(request *transport.Request, stream string, cause 
 }
 
 // overflowSession redirects the media playlist of a watching viewer for whom no edge has room to the CDN, or else
-// steps the viewer down or refuses it. A session holds no JWT that the CDN could verify.
+// steps the viewer down or refuses it.
 func (h *Handler) overflowSession(request *transport.Request, t *target, now time.Time) transport.Result {
 	settings := h.settings.Load()
-	if settings.CDN.URL == "" || settings.Verifiers[t.stream] != nil {
+	if !settings.canOverflowSession(t.stream) {
 		if t.session.ReserveLowestRendition(now) {
 			return transport.Result{Deadline: now} // The session is active when the request is handled again.
 		}
@@ -226,11 +231,21 @@ func (h *Handler) overflowSession(request *transport.Request, t *target, now tim
 		}
 		return h.refuse(request, reasonReserveFull, now)
 	}
+	return respond(h.redirectToCDN(request, t))
+}
+
+// canOverflowSession is false for a stream that requires a JWT, because a session holds none that the CDN could verify.
+func (s *Settings) canOverflowSession(stream string) bool {
+	return s.CDN.URL != "" && s.Verifiers[stream] == nil
+}
+
+// redirectToCDN returns the redirect of a session's media playlist.
+func (h *Handler) redirectToCDN(request *transport.Request, t *target) *transport.Response {
 	h.metrics.overflows.Inc()
 	if _, isBlocking := findQueryValue(request.Query, "_HLS_msn"); !isBlocking {
 		request = h.addListedEnd(request, t) // The cached playlist may end before the player's.
 	}
 	// fromParameter and playedParameter would give the viewers of each second their own cache key, and CMCD each request.
-	location := appendQuery(settings.CDN.URL+cdnDirectory+t.stream+"/"+t.rendition+"/"+t.fileName, request, nil, "CMCD", fromParameter, playedParameter)
-	return respond(newRedirect(appendPlayerForm(location, request)))
+	location := appendQuery(h.settings.Load().CDN.URL+cdnDirectory+t.stream+"/"+t.rendition+"/"+t.fileName, request, nil, "CMCD", fromParameter, playedParameter)
+	return newRedirect(appendPlayerForm(location, request))
 }

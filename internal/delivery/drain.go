@@ -114,6 +114,19 @@ func (h *Handler) waitForSegmentStart(request *transport.Request, stream string,
 	return transport.Result{}, false
 }
 
+// drainWithoutRoom is redirectSession on a draining edge while no other edge has room. The viewer moves to the CDN if a healthy
+// edge can supply that. Otherwise it stays, and prolongs the drain if the closed listener would end its player.
+func (h *Handler) drainWithoutRoom(request *transport.Request, t *target, targetDuration time.Duration, now time.Time) (transport.Result, bool) {
+	if hasHealthyEdge, _ := h.router.HasHealthyEdge(); hasHealthyEdge && h.settings.Load().canOverflowSession(t.stream) {
+		t.session.Release(now)
+		return respond(h.adaptDrainRedirect(request, h.redirectToCDN(request, t), readClaims(t.token).backup != 0, targetDuration, now)), true
+	}
+	if !canFailOver(request) && !hasHost(h.settings.Load().SharedURL, request.Host) {
+		h.drain.requireUntil(now.Add(maxReloadIntervalMultiple * targetDuration))
+	}
+	return transport.Result{}, false
+}
+
 // adaptDrainRedirect returns what a draining edge sends in place of redirect, the 302 of a media playlist.
 func (h *Handler) adaptDrainRedirect(request *transport.Request, redirect *transport.Response, hasBackup bool, targetDuration time.Duration, now time.Time) *transport.Response {
 	if isBrowserScript(request) && strings.HasSuffix(request.Path, "/"+playlist.PartPlaylistName) && !h.drain.hasRedirectPeriodEnded.Load() {

@@ -50,7 +50,8 @@ type scriptWindow struct {
 }
 
 // scriptForms holds a playlist as it is listed, and the same with playlist.PartOptions.OmitsLastSegment.
-type scriptForms struct{ listed, withoutLastSegment func() playlistForm }
+// shared is listed without compression, for a cache.
+type scriptForms struct{ listed, withoutLastSegment, shared func() playlistForm }
 
 func (h *Handler) prepareScriptWindow(listed *cache.PartWindow, options playlist.PartOptions) *scriptWindow {
 	options.DurationMargin, options.KeepsWithdrawnHints = scriptDurationMargin, true
@@ -85,22 +86,22 @@ func (w *scriptWindow) selectMaps(script *session.ScriptState) *scriptWindow {
 }
 
 func (w *scriptWindow) prepareForms(extensionCount int, fromMSN uint64) scriptForms {
-	prepareForm := func(omitsLastSegment bool) func() playlistForm {
+	prepareForm := func(omitsLastSegment bool, form int) func() playlistForm {
 		return sync.OnceValue(func() playlistForm {
 			options := w.options
 			options.FromMSN, options.OmitsLastSegment = fromMSN, omitsLastSegment
-			return w.renderForm(extensionCount, options)
+			return w.renderForm(extensionCount, options, form)
 		})
 	}
-	return scriptForms{prepareForm(false), prepareForm(true)}
+	return scriptForms{prepareForm(false, formGzip), prepareForm(true, formGzip), prepareForm(false, 0)}
 }
 
-func (w *scriptWindow) renderForm(extensionCount int, options playlist.PartOptions) playlistForm {
+func (w *scriptWindow) renderForm(extensionCount int, options playlist.PartOptions, form int) playlistForm {
 	window := w.listed.Window
 	if options.Target > 0 {
 		options.Target += scriptTargetMargin
 	}
-	return w.handler.renderForm(&cache.Window{Segments: window.Segments[w.firstIndex-extensionCount:], Ended: window.Ended}, options, formGzip)
+	return w.handler.renderForm(&cache.Window{Segments: window.Segments[w.firstIndex-extensionCount:], Ended: window.Ended}, options, form)
 }
 
 // startsInWholeSegment reports whether a script that starts before the open segment needs the last one from its beginning.
@@ -140,7 +141,7 @@ func (w *scriptWindow) renderFirstResponse(fromMSN uint64, script *session.Scrip
 			maxKbps = listed.bandwidth/1000 + 1
 		}
 	}
-	return addServerData(w.renderForm(0, options).whole, "mb", maxKbps)
+	return addServerData(w.renderForm(0, options, formGzip).whole, "mb", maxKbps)
 }
 
 // computeDuration returns the duration of the segments from firstIndex, and of the open one.
@@ -152,16 +153,20 @@ func (w *scriptWindow) computeDuration() time.Duration {
 	return duration
 }
 
-// selectResponse keeps the segment before the requested one listed, so that a player skips none when several arrive at once.
+// selectForms keeps the segment before the requested one listed, so that a player skips none when several arrive at once.
+func (w *scriptWindow) selectForms(directives reloadDirectives) scriptForms {
+	firstMSN, nextMSN := w.listed.Window.Segments[w.firstIndex].MSN, w.listed.Window.Last().MSN+1
+	if directives.msn != 0 && directives.msn <= firstMSN {
+		return w.forms[min(firstMSN-directives.msn+1, uint64(len(w.forms)-1))]
+	} else if directives.fromMSN > firstMSN {
+		return w.startForms[nextMSN-min(directives.fromMSN, nextMSN)]
+	}
+	return w.forms[0]
+}
+
 func (w *scriptWindow) selectResponse(request *transport.Request, directives reloadDirectives, viewer *session.Session) *transport.Response {
 	w = w.selectMaps(&viewer.Script)
-	firstMSN, nextMSN := w.listed.Window.Segments[w.firstIndex].MSN, w.listed.Window.Last().MSN+1
-	forms := w.forms[0]
-	if directives.msn != 0 && directives.msn <= firstMSN {
-		forms = w.forms[min(firstMSN-directives.msn+1, uint64(len(w.forms)-1))]
-	} else if directives.fromMSN > firstMSN {
-		forms = w.startForms[nextMSN-min(directives.fromMSN, nextMSN)]
-	}
+	forms, nextMSN := w.selectForms(directives), w.listed.Window.Last().MSN+1
 	getForm := forms.listed
 	if ignoresHints := w.recordReload(&viewer.Script, directives); ignoresHints && w.awaitsLastParts(directives) {
 		getForm = forms.withoutLastSegment

@@ -96,7 +96,9 @@ func (h *Handler) redirectSession(request *transport.Request, t *target, now tim
 	if !exists && mayRebalance {
 		hop, exists = h.router.Rebalance(session, reload, now)
 	}
-	if !exists {
+	if !exists && h.isDraining.Load() {
+		return h.drainWithoutRoom(request, t, reload.SegmentDuration, now)
+	} else if !exists {
 		return transport.Result{}, false
 	}
 	redirect := h.moveSession(request, t, hop, now)

@@ -13,7 +13,7 @@ import (
 // getAwaitedPartIndex returns the index of the part that ends the blocking reload request. Shaka Player and video.js count a
 // withdrawn hint in _HLS_part and hls.js does not, so in such a segment a script's reload that has waited needs one part less.
 func getAwaitedPartIndex(request *transport.Request, directives reloadDirectives, listed *cache.PartWindow) int {
-	if request.WaitCount > 0 && directives.partIndex > 0 && hasWithdrawnHint(listed, directives.msn) && isBrowserScript(request) {
+	if request.WaitCount > 0 && directives.partIndex > 0 && hasWithdrawnHint(listed, directives.msn) && identifyRecipient(request) == scriptPlayer {
 		return directives.partIndex - 1
 	}
 	return directives.partIndex

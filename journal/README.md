@@ -156,6 +156,7 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [household-path](household-path.md) | Emulate a line per viewer; count whole cores | The first release's edge cost more than nginx there: 1,123 µs against 931 |
 | [scale](scale.md) | Remove each bottleneck on the way to 974 nodes | 1.2 million viewers over plain HTTP, with a p99 of 541 ms |
 | [scale-tls](scale-tls.md) | Hand viewers between load generators, and set limits by each machine's speed | 120,000 viewers over TLS, with a p99 of 410 ms instead of 541 |
+| [where-the-time-goes](where-the-time-goes.md) | Compare a round at full size with what the machines could do | The p99 is 4.6 to 8.5 times the limit; the edge machines are busy, and the tail is stolen CPU time |
 | [scale-unconfigured](scale-unconfigured.md) | Sibling zones share their load; optional moves are paced | 1.2 million viewers without configured limits had 12 stalls instead of 290,041 |
 
 ## Bugs

@@ -24,7 +24,7 @@ That takeover waits for the paused origin, and the worst delay was 2.3 s against
 The simultaneous pause **failed** in three later runs on 32 idle cores: at f8bbbb0, at 2ab3227 and at 351e136. In the last, half of the machine was busy before any fault,
 and the worst delay was 0.7 s for one killed node per tier and 2.2 s for the killed writer. From 3 s after the pause until the end of the run, no core was idle. The origin's survey then went unanswered by 841 edges,
 so the grant took 17 s and skipped 36 MSNs. P1, P2 and P4 held, but P3, P5 and P6 did not. What used the CPU was not profiled; a stalled stream makes every node watch further parents.
-With 245 nodes and 225 viewers on 8 cores, at f8bbbb0, the same faults broke no promise, and the worst delay was 2.6 s. No run shows whether 974 nodes on machines of their own pass this case.
+With 245 nodes and 225 viewers on 8 cores, at f8bbbb0, the same faults broke no promise, and the worst delay was 2.6 s. On [28 machines](where-the-time-goes.md#beyond-the-limits), 974 nodes did not saturate their cores, and the grant took 3.1 s. That entry also compares the whole network with ea79850.
 
 **Long tests** ran once at e035a92 or shortly after, on five cores beside other work. Those of `test/ingest` and `test/operations` passed, and `test/parts` showed [N217](n217-survey-awaits-the-peer.md).
 `test/durability` had one refused join. `test/routing` and `test/faults` were stopped early, and each had three failures, of delay limits, refusals or failovers; `TestManyColdStreamsRunBesideTheMainStream` fails on those cores at ea79850 too.

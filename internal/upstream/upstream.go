@@ -131,7 +131,7 @@ func New(options Options) *Upstream {
 		links:  map[string]*link{}, streams: map[string]*stream{}, kept: map[failover.Key]struct{}{},
 		fetches: map[failover.Key][]*fetch{}, failures: map[fetchKey]failure{},
 	}
-	u.view.Store(&view{})
+	u.view.Store(&view{isCatchingUp: true})
 	return u
 }
 

@@ -41,6 +41,7 @@ func (c publishCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 	options := c.buildOptions(c.Config)
 	options.DataDirectory, options.InheritedListeners, options.Logger = c.DataDirectory, inherited, logger
+	options.Version = getVersion()
 	server, err := publisher.Start(options)
 	if err != nil {
 		return err

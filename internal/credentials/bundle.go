@@ -26,6 +26,8 @@ type bundleContent struct {
 	authorities *x509.CertPool
 	sessionKeys [][]byte
 	generations string
+	// authorityDigest is the result of GetAuthorityDigest.
+	authorityDigest string
 }
 
 // GetBundlePath returns the path of the bundle of name in directory.
@@ -70,6 +72,8 @@ func readBundle(path, name string) (*bundleContent, error) {
 		authorities: x509.NewCertPool(),
 		sessionKeys: file.sessionKeys,
 		generations: formatGenerations(file.certificates[1:]),
+
+		authorityDigest: computeAuthorityDigest(file.certificates[1:]),
 	}
 	for _, authority := range file.certificates[1:] {
 		content.authorities.AddCert(authority)

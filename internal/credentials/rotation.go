@@ -1,7 +1,9 @@
 package credentials
 
 import (
+	"crypto/sha256"
 	"crypto/x509"
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"strings"
@@ -57,6 +59,17 @@ func (a *Authority) Generations() string { return formatGenerations(a.file.certi
 
 // Generations is Authority.Generations at the time when the bundle was issued.
 func (b *Bundle) Generations() string { return b.current.Load().generations }
+
+// GetAuthorityDigest identifies the keys of Generations. An authority that was restored from a backup can give one number to two keys.
+func (b *Bundle) GetAuthorityDigest() string { return b.current.Load().authorityDigest }
+
+func computeAuthorityDigest(authorities []*x509.Certificate) string {
+	digest := sha256.New()
+	for _, authority := range authorities {
+		digest.Write(authority.RawSubjectPublicKeyInfo)
+	}
+	return hex.EncodeToString(digest.Sum(nil)[:8])
+}
 
 // formatGenerations joins the serial numbers of authorities, which count generations from 1.
 func formatGenerations(authorities []*x509.Certificate) string {

@@ -85,6 +85,10 @@ func (n *Node) buildSummary() peer.Summary {
 func (n *Node) buildReport() *status.Report {
 	report := n.monitor.getSample()
 	report.Version, report.ConfigDigest, report.Generations = cmp.Or(n.options.Version, "unknown"), n.cluster.Load().Digest, n.bundle.Generations()
+	report.AuthorityDigest = n.bundle.GetAuthorityDigest()
+	if misplaced := n.misplacedAddresses.Load(); misplaced != nil {
+		report.MisplacedAddresses = *misplaced
+	}
 	report.Cipher, report.MissingKernelSettings = n.getCipherName(), n.listMissingKernelSettings()
 	report.RestartKeys = config.ListRestartKeys(n.startCluster, n.cluster.Load(), n.self.Name)
 	report.Draining = n.isDraining.Load()

@@ -12,6 +12,7 @@ import (
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/credentials"
 	"github.com/segrelay/segrelay/internal/neighbor"
+	"github.com/segrelay/segrelay/internal/status"
 )
 
 // startNeighborRole exchanges lists of connections with the node's neighbor, and resets connections when a floating
@@ -48,6 +49,18 @@ func (n *Node) startNeighborRole(cluster *config.Cluster) (func(local, remote ne
 		holdsAddress := func(address netip.Addr) bool { return isLocal[address] }
 		n.loads.table.SetAddressLost(n.self.Name, !slices.ContainsFunc(n.self.ListFloatingAddresses(), holdsAddress))
 		n.loads.table.SetAddressLost(other.Name, slices.ContainsFunc(other.ListFloatingAddresses(), holdsAddress))
+		var misplaced status.MisplacedAddresses
+		for _, address := range n.self.ListFloatingAddresses() {
+			if isHeld, isKnown := isLocal[address]; isKnown && !isHeld {
+				misplaced.MissingAddresses = append(misplaced.MissingAddresses, address.String())
+			}
+		}
+		for _, address := range other.ListFloatingAddresses() {
+			if isLocal[address] {
+				misplaced.NeighborAddresses = append(misplaced.NeighborAddresses, address.String())
+			}
+		}
+		n.misplacedAddresses.Store(&misplaced)
 		if hasMoved {
 			moves.Inc()
 		}

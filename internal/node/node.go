@@ -20,6 +20,7 @@ import (
 	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/peeraddress"
 	"github.com/segrelay/segrelay/internal/routing"
+	"github.com/segrelay/segrelay/internal/status"
 	"github.com/segrelay/segrelay/internal/tick"
 	"github.com/segrelay/segrelay/internal/topology"
 	"github.com/segrelay/segrelay/internal/upstream"
@@ -59,6 +60,8 @@ type Node struct {
 	// peerAddresses passes a reloaded cluster file to origin or upstream.
 	peerAddresses *peeraddress.Tracker
 	pendingPort   pendingPeerPort
+	// misplacedAddresses is nil on a node without a neighbor.
+	misplacedAddresses atomic.Pointer[status.MisplacedAddresses]
 	// isIdleEdge is true for an edge without viewers' connections.
 	isIdleEdge       atomic.Bool
 	loads            *loadExchange

@@ -13,9 +13,7 @@ func (o *Origin) ListPublisherSettings() map[string]protocol.PublisherSettings {
 	o.publishers.removeExpired(time.Now())
 	settings := map[string]protocol.PublisherSettings{}
 	for publisherID, report := range o.publishers.reports {
-		if !report.CertificateExpiry.IsZero() { // Publishers are upgraded last, and earlier releases report no settings.
-			settings[publisherID+" on "+report.Host] = report.PublisherSettings
-		}
+		settings[publisherID+" on "+report.Host] = report.PublisherSettings
 	}
 	return settings
 }

@@ -42,6 +42,7 @@ type Options struct {
 	// RequireToken demands ingest tokens and SRT passphrases, and TLS if the cluster file names a certificate, on loopback too.
 	// Any other address always demands all of them.
 	RequireToken bool
+	Version      string
 	Logger       *slog.Logger
 }
 

@@ -11,7 +11,10 @@ import (
 
 // describeSettings returns what the cluster's status checks of this publisher's files.
 func (s *Server) describeSettings() protocol.PublisherSettings {
-	settings := protocol.PublisherSettings{ConfigDigest: s.startCluster.Digest, CertificateExpiry: s.findCertificateExpiry(), Generations: s.bundle.Generations()}
+	settings := protocol.PublisherSettings{
+		Version: s.options.Version, ConfigDigest: s.startCluster.Digest, CertificateExpiry: s.findCertificateExpiry(),
+		Generations: s.bundle.Generations(), AuthorityDigest: s.bundle.GetAuthorityDigest(),
+	}
 	if reloaded := s.reloadedCluster.Load(); reloaded != nil {
 		settings.ConfigDigest, settings.RestartKeys = reloaded.Digest, config.ListRestartKeys(s.startCluster, reloaded, config.PublisherName)
 	}

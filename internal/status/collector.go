@@ -73,7 +73,7 @@ func (c *Collector) Collect(ctx context.Context) (*Tree, error) {
 	if len(reports) == 0 {
 		return tree, fmt.Errorf("no node answered:\n%w", errors.Join(failures[:min(len(failures), config.MaxOrigins)]...))
 	}
-	tree.checkGenerations(c.bundle.Generations())
+	tree.checkGenerations(c.bundle.Generations(), c.bundle.GetAuthorityDigest())
 	return tree, nil
 }
 

@@ -16,7 +16,7 @@ func TestRunningDisabledEdgeMustHaveTheOperatorsGenerations(t *testing.T) {
 				delete(reports, edge.Name)
 			}
 		})
-		if tree.checkGenerations("1"); tree.HasCriticalProblem() != isRunning || isRunning && !strings.Contains(tree.Problems[0].Message, "edge-900") {
+		if tree.checkGenerations("1", ""); tree.HasCriticalProblem() != isRunning || isRunning && !strings.Contains(tree.Problems[0].Message, "edge-900") {
 			t.Errorf("expected a critical problem: %t, got %v", isRunning, tree.Problems)
 		}
 	}

@@ -51,7 +51,8 @@ func (t *Tree) findProblems(cluster *config.Cluster, reports map[string]*Report,
 	if hasRecentRejections {
 		addProblem(HealthWarning, nil, "a publisher is rejecting uploads (%d so far); its /v1/status has the reasons", t.RejectedUploads)
 	}
-	t.Problems = append(t.Problems, t.listPublisherProblems(cluster.Digest)...)
+	commonVersion := findMostCommon(reports, func(report *Report) string { return report.Version })
+	t.Problems = append(t.Problems, t.listPublisherProblems(cluster.Digest, commonVersion)...)
 	var reloadErrors []string // Both origins hear from the same publishers.
 	for _, node := range t.Nodes {
 		if node.Reporting && node.Ingest != nil && node.Ingest.PublisherReloadError != "" && !slices.Contains(reloadErrors, node.Ingest.PublisherReloadError) {
@@ -61,7 +62,6 @@ func (t *Tree) findProblems(cluster *config.Cluster, reports map[string]*Report,
 	}
 
 	commonGenerations := findMostCommon(reports, func(report *Report) string { return report.Generations })
-	commonVersion := findMostCommon(reports, func(report *Report) string { return report.Version })
 	var conditions []condition
 	nodesByCondition := map[condition][]string{}
 	for index := range t.Nodes {
@@ -124,6 +124,8 @@ func (n Node) listConditions(expectedDigest, commonGenerations, commonVersion st
 	}
 	check(len(n.RevocationHolders) > 0, HealthCritical, "lacks revocations that only edges have: "+formatNames(n.RevocationHolders))
 	check(n.IsDuplicated, HealthCritical, "several processes run under this name")
+	check(len(n.MissingAddresses) > 0, HealthCritical, "lacks its floating address "+strings.Join(n.MissingAddresses, ", "))
+	check(len(n.NeighborAddresses) > 0, HealthCritical, "holds its neighbor's floating address "+strings.Join(n.NeighborAddresses, ", "))
 	check(n.Draining, HealthWarning, "draining")
 	check(n.NotReady != "" && !n.Draining, HealthCritical, "not ready: "+n.NotReady)
 	check(n.DelayMilliseconds != nil && *n.DelayMilliseconds > maxDelayMilliseconds, HealthWarning, "segments arrive more than 1 s after their upload, or the clock is off")
@@ -134,22 +136,25 @@ func (n Node) listConditions(expectedDigest, commonGenerations, commonVersion st
 	check(n.ReloadError != "", HealthWarning, "reload failed: "+n.ReloadError)
 	check(n.ReloadError == "" && n.ConfigDigest != expectedDigest, HealthWarning, textClusterFileDiffers)
 	check(n.Generations != commonGenerations, HealthWarning, fmt.Sprintf("credential generations %s, while most nodes have %s", n.Generations, commonGenerations))
-	check(n.Version != commonVersion, HealthWarning, fmt.Sprintf("version %s, while most nodes have %s", n.Version, commonVersion))
+	check(n.Version != commonVersion, HealthWarning, fmt.Sprintf(formatVersionDiffers, n.Version, commonVersion))
 	return append(conditions, listSettingsConditions(n.RestartKeys, n.CertificateDays)...)
 }
 
-// checkGenerations adds a problem for the nodes and publishers whose generations differ from operatorGenerations. It is critical, because the
-// next step of a rotation would isolate them.
-func (t *Tree) checkGenerations(operatorGenerations string) {
+// checkGenerations adds a problem for the nodes and publishers whose generations differ from operatorGenerations, or have the same numbers
+// and other keys than operatorDigest. It is critical, because the next step of a rotation would isolate them.
+func (t *Tree) checkGenerations(operatorGenerations, operatorDigest string) {
+	isDifferent := func(generations, digest string) bool {
+		return generations != operatorGenerations || digest != "" && digest != operatorDigest // Earlier releases report no digest.
+	}
 	var names []string
 	for index := range t.Nodes {
-		if node := &t.Nodes[index]; node.Reporting && node.Generations != operatorGenerations {
+		if node := &t.Nodes[index]; node.Reporting && isDifferent(node.Generations, node.AuthorityDigest) {
 			node.Health, names = HealthCritical, append(names, node.Name)
 		}
 	}
 	nodeNames := slices.Clone(names)
 	for name, publisher := range t.mergePublishers() {
-		if publisher.Generations != operatorGenerations {
+		if publisher.IsReported() && isDifferent(publisher.Generations, publisher.AuthorityDigest) {
 			names = append(names, name)
 		}
 	}

@@ -11,7 +11,10 @@ import (
 	"github.com/segrelay/segrelay/internal/replication/protocol"
 )
 
-const textClusterFileDiffers = "cluster file differs from this one"
+const (
+	textClusterFileDiffers = "cluster file differs from this one"
+	formatVersionDiffers   = "version %s, while most nodes have %s"
+)
 
 // CountDaysUntil returns the value of Report.CertificateDays for expiry.
 func CountDaysUntil(expiry time.Time) int { return int(math.Floor(time.Until(expiry).Hours() / 24)) }
@@ -29,7 +32,7 @@ func listSettingsConditions(restartKeys []string, certificateDays int) (conditio
 	return conditions
 }
 
-// mergePublishers returns the publishers that have reported their settings to any origin, by name.
+// mergePublishers returns the publishers that report to any origin, by name.
 func (t *Tree) mergePublishers() map[string]protocol.PublisherSettings {
 	publishers := map[string]protocol.PublisherSettings{}
 	for _, node := range t.Nodes {
@@ -42,10 +45,17 @@ func (t *Tree) mergePublishers() map[string]protocol.PublisherSettings {
 	return publishers
 }
 
-func (t *Tree) listPublisherProblems(expectedDigest string) (problems []Problem) {
+func (t *Tree) listPublisherProblems(expectedDigest, commonVersion string) (problems []Problem) {
 	publishers := t.mergePublishers()
 	for _, name := range slices.Sorted(maps.Keys(publishers)) {
+		if !publishers[name].IsReported() {
+			problems = append(problems, Problem{Severity: HealthWarning, Message: name + ": runs an earlier version, whose credentials and cluster file cannot be checked"})
+			continue
+		}
 		conditions := listSettingsConditions(publishers[name].RestartKeys, CountDaysUntil(publishers[name].CertificateExpiry))
+		if version := publishers[name].Version; version != "" && version != commonVersion {
+			conditions = append(conditions, condition{HealthWarning, fmt.Sprintf(formatVersionDiffers, version, commonVersion)})
+		}
 		if digest := publishers[name].ConfigDigest; digest != "" && digest != expectedDigest {
 			conditions = append(conditions, condition{HealthWarning, textClusterFileDiffers})
 		}

@@ -54,17 +54,28 @@ type Report struct {
 	Cipher string `json:"cipher,omitempty"`
 	// MissingKernelSettings lists the packaged sysctl keys that are not in force on an edge for remote viewers.
 	MissingKernelSettings []string `json:"missing_kernel_settings,omitempty"`
+	MisplacedAddresses
 	// ReloadError is the error of the last reload, if it failed.
 	ReloadError string `json:"reload_error,omitempty"`
 	// RestartKeys lists the reloaded keys of the cluster file that are not in force until a restart.
 	RestartKeys []string `json:"restart_keys,omitempty"`
 	// Generations is credentials.Bundle.Generations.
 	Generations string `json:"generations,omitempty"`
+	// AuthorityDigest is credentials.Bundle.GetAuthorityDigest.
+	AuthorityDigest string `json:"authorities,omitempty"`
 	// CertificateDays is the number of whole days until the first of the node's certificates expires.
 	CertificateDays int `json:"certificate_days"`
 
 	// Ingest is set by origins.
 	Ingest *Ingest `json:"ingest,omitempty"`
+}
+
+// MisplacedAddresses lists the floating addresses of an edge and its neighbor that are not where the cluster file has them.
+type MisplacedAddresses struct {
+	// MissingAddresses are the edge's own, and not on its machine.
+	MissingAddresses []string `json:"missing_addresses,omitempty"`
+	// NeighborAddresses are the neighbor's, and on the edge's machine.
+	NeighborAddresses []string `json:"neighbor_addresses,omitempty"`
 }
 
 // Ingest is what an origin knows about streams and publishers.

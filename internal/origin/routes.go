@@ -36,7 +36,10 @@ const (
 	inventoryDelay = 25 * time.Millisecond
 	// statePersistenceTimeout bounds how long a slow disk delays a grant or a consent.
 	statePersistenceTimeout = 200 * time.Millisecond
-	maxRequestBytes         = 1 << 20
+	// cancellationTimeout covers reading the cancellation that follows a queued request on its connection. It is half
+	// of the least time for which a peer waits for consent.
+	cancellationTimeout = 25 * time.Millisecond
+	maxRequestBytes     = 1 << 20
 )
 
 func (o *Origin) mountRoutes() {
@@ -211,6 +214,12 @@ func (o *Origin) serveConsent(w http.ResponseWriter, r *http.Request) {
 	stream, claim, ok := readClaim(w, r)
 	if !ok {
 		return
+	}
+	var mayBeStale bool
+	if o.update(func(now time.Time) { mayBeStale = o.replica.MayRequestBeStale(now) }); mayBeStale {
+		if protocol.Sleep(r.Context(), cancellationTimeout); r.Context().Err() != nil {
+			return
+		}
 	}
 	var response replication.ClaimResponse
 	o.update(func(now time.Time) { response = o.replica.AcceptClaim(stream, claim, now) })

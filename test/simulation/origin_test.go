@@ -345,10 +345,14 @@ func (o *originProcess) decideClaim(claim replication.Claim, reply func(*replica
 	var isSufficient bool
 	var conclude func()
 	askConsent := func(_ time.Duration, done func()) {
+		isCancelled := false
 		sendRequest(o.process, o.peer, o.replica.GetConsentTimeout(o.peer.name, o.now()), func(reply func(*replication.ClaimResponse)) {
-			o.cluster.origins[o.peer].serveConsent(claim, reply)
+			peerOrigin := o.cluster.origins[o.peer]
+			if !isCancelled || !peerOrigin.replica.MayRequestBeStale(peerOrigin.now()) {
+				peerOrigin.serveConsent(claim, reply)
+			}
 		}, func(consent *replication.ClaimResponse) {
-			if consent != nil {
+			if isCancelled = consent == nil; !isCancelled {
 				o.observePeer(consent.Inventory)
 				peerResponses = append(peerResponses, *consent)
 			}

@@ -39,6 +39,8 @@ const (
 	// maxStallingWait replaces it while relays answer this origin, so that a takeover would reach their viewers. It covers
 	// the time in which a writer gives up a hung origin and says so.
 	maxStallingWait = 1500 * time.Millisecond
+	// queuedRequestDuration covers the time that an origin needs to read what was queued during its pause.
+	queuedRequestDuration = 2 * time.Second
 	// maxRelayAnswerInterval exceeds the interval between the surveys of a standby's repeated claims.
 	maxRelayAnswerInterval = 2 * ClaimSurveyTimeout
 )
@@ -133,6 +135,14 @@ func needsExpiry(claim replication.Claim, present segment.Epoch) bool {
 	isRestart := claim.IsFirstOfProcess && claim.Epoch.GetPublisherID() == present.GetPublisherID()
 	isAdopted := claim.Epoch == present || claim.Epoch == claim.Progress.Epoch
 	return !claim.IsForced && !claim.IsWriterUnreachable && !isRestart && !isAdopted && present != segment.Epoch{}
+}
+
+// MayRequestBeStale reports whether a request for consent that is read at now may have been queued during a pause. The owner
+// then calls AcceptClaim only if the sender still waits: it may have found the writer active since, and otherwise asks again.
+// It is false if the link had failed before the pause, because the next request may then arrive too late to prevent a skip.
+func (r *Replica) MayRequestBeStale(now time.Time) bool {
+	r.detectPause(now)
+	return now.Sub(r.connectedPauseEndedAt) < queuedRequestDuration
 }
 
 // AcceptClaim adopts an epoch that either origin's CheckClaim has permitted, unless this origin objects. The inventory in its answer is taken

@@ -72,6 +72,8 @@ type Replica struct {
 	observingSince time.Time
 	// isolationEndedAt is the time of the first message after the last isolation.
 	isolationEndedAt time.Time
+	// connectedPauseEndedAt is the end of the last pause at whose start no peer was overdue.
+	connectedPauseEndedAt time.Time
 	recovery
 }
 

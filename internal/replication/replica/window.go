@@ -73,7 +73,9 @@ func (r *Replica) Tick(now time.Time) (surveyStreams []string) {
 // detectPause restarts every lease after a pause, during which this origin could not hear the writer.
 func (r *Replica) detectPause(now time.Time) {
 	if r.IsRecovered() && now.Sub(r.tickedAt) > pauseThreshold {
-		r.restartLeases(r.tickedAt, now)
+		if r.restartLeases(r.tickedAt, now); !r.isPeerOverdue(r.tickedAt) {
+			r.connectedPauseEndedAt = now
+		}
 	} else if pause := now.Sub(r.tickedAt); pause > 2*replication.TickInterval {
 		r.observingSince = now
 		for _, stream := range r.streams {

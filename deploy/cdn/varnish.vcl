@@ -6,6 +6,8 @@ backend edge { .host = "127.0.0.1:8082"; }
 
 sub vcl_recv {
     if (req.url !~ "^/cdn/") { return (synth(404)); }
+    # A player that sends CMCD in headers makes a preflight request for every URL, which no cache would share.
+    if (req.method == "OPTIONS") { return (synth(204)); }
     unset req.http.Cookie;
     unset req.http.Authorization;
     # A player's CMCD parameter differs in every request, and does not change the response.
@@ -35,4 +37,11 @@ sub vcl_backend_error { return (retry); }
 
 # A browser hides the errors of Varnish and HAProxy from the player without this header, and hls.js then does not retry.
 sub vcl_deliver { set resp.http.Access-Control-Allow-Origin = "*"; }
-sub vcl_synth { set resp.http.Access-Control-Allow-Origin = "*"; }
+sub vcl_synth {
+    set resp.http.Access-Control-Allow-Origin = "*";
+    if (resp.status == 204) {
+        set resp.http.Access-Control-Allow-Headers = "Authorization, Range, *";
+        set resp.http.Access-Control-Max-Age = "86400";
+        return (deliver);
+    }
+}

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path"
 	"strings"
 	"sync/atomic"
@@ -129,4 +131,25 @@ func TestMPVContinuesWhenTheSampleRateOfSeparateAudioChanges(t *testing.T) {
 		}
 	}})
 	testutil.ExpectIntermittentFailure(t, "N310", checkPlaybackAfterFault(t, live, mpv, changeSampleRate))
+}
+
+func TestMPVContinuesWhenTheChannelCountOfMultiplexedAudioChanges(t *testing.T) {
+	runInParallel(t)
+	startSource := func(channelCount, ingestURL string) (stop func(os.Signal)) {
+		return startEncoder(t, strings.Fields("-nostdin -loglevel warning -re -f lavfi -i testsrc2=s=160x96:r=10[out0];sine=r=48000[out1] -c:v libx264 -preset ultrafast "+
+			"-tune zerolatency -g 10 -c:a aac -ac "+channelCount+" -f mp4 -movflags delay_moov -frag_duration 100000 "+strings.Replace(ingestURL, "/ingest/", "/fmp4/", 1)))
+	}
+	var stopEncoder func(os.Signal)
+	live := startBroadcast(t, broadcastOptions{startSource: func(ingestURL string) { stopEncoder = startSource("2", ingestURL) }})
+	viewers := startViewers(t, live.getJoinURL(), mpv)
+	waitUntilPlaying(t, viewers)
+	faultTime := markEvent(viewers, "reconnect with 6 channels")
+	stopEncoder(syscall.SIGKILL)
+	startSource("6", live.ingestURL)
+	time.Sleep(audioFaultDuration)
+	violation := viewers[0].checkPlayback(faultTime, time.Now(), promisedDelay)
+	if violation != nil && !strings.Contains(viewers[0].formatLog(math.MaxInt), "Error decoding audio") {
+		t.Fatalf("expected a freeze only with audio that mpv cannot decode, got: %v", violation)
+	}
+	testutil.ExpectIntermittentFailure(t, "N348", violation)
 }

@@ -33,22 +33,22 @@ On real processes, with a scripted server and real AES-128, five cases served un
 
 ## Sections and SAMPLE-AES keys, which no segment confirms
 
-| Case | Fix |
-|---|---|
-| A new stream starts while a restart is not listed yet | It buffers the uploads of all renditions until the next segment or part is listed. If that follows a restart, it discards them and starts there |
-| That restart has only parts so far | The stream starts at its open segment |
-| A publisher resumes while a restart is not listed yet, and its last segment is still listed | If the section differs from the copy and that segment has the published bytes, the backlog gets the copy |
-| Segments have expired, the section differs, and no discontinuity is listed | The pull waits for the next playlist, which has the discontinuity unless that has expired |
-| A file with a new name is named on both sides of a missed discontinuity | The earlier segments are omitted and reported |
+**Fix.** A publisher may resume while a restart is not listed yet. If its last segment is still listed and has the published bytes, and the section differs from the copy, the backlog gets the copy.
 
-**Failed attempt.** A new stream first waited for the next playlist before it fetched anything. If the origin failed during that wait, its first three segments were never published, which two existing tests showed.
+**Cost.** A resumed pull fetches its section twice.
 
-**Cost.** A new stream with such a file starts up to one segment later, and one whose playlist is constant three target durations and 1 s later. A resumed pull fetches its section twice.
-The last rule also omits segments whose file was not overwritten.
+**Test.** `TestResumedPullGetsNoSectionOfARestartThatIsNotListed`.
 
-**Still open.** If the encoder restarts twice in one outage of the pull, and one of the two discontinuities has expired or is not listed yet, the segments between them get another process's section.
-Withholding them would also drop the backlog after a single restart, which looks the same. A restart that is listed more than three target durations and 1 s after its file was written outlasts both waits.
-`TestBacklogGetsNoSectionOfASecondRestartThatIsNotListed` is expected to fail.
+**Failed attempts.** The last three were undone, because each harmed streams that had no wrong section.
 
-**Tests.** `TestNewStreamGetsNoSectionOfARestartThatIsNotListed` and `unlisted_restart_test.go`. ffmpeg 5.1 leaves its section empty until it lists its first segment, so with it the symptom was a loss:
-a publisher that resumed in that interval, after segments had expired, dropped its whole backlog before, and publishes it with the right section now.
+| Case | Attempt | Result |
+|---|---|---|
+| A new stream starts while a restart is not listed yet | Wait for the next playlist before any fetch | If the origin failed during that wait, the first three segments were never published |
+| The same | Buffer the uploads of all renditions until the next segment or part is listed, and discard them if that follows a restart | Renditions got [different discontinuity sequence numbers](n351-discarded-start-splits-discontinuity-sequences.md), and a [late one stalled the others](n352-late-fmp4-rendition-stalls-running-stream.md) |
+| A file without a copy is named on both sides of a missed discontinuity | Omit the earlier segments | [Backlogs whose file had not changed were lost](n353-backlog-with-unchanged-section-is-omitted.md) |
+| Segments have expired, the section differs, and no discontinuity is listed | Wait for the next playlist, which has the discontinuity unless that has expired | [The waiting variant became gaps](n354-wait-after-expiry-turns-a-variant-into-gaps.md) |
+
+**Still open.** In the three cases of that table, the segments before the restart get the later encoder process's section or SAMPLE-AES key, without a report. So do those between two restarts in one outage of the pull,
+if one of the two discontinuities has expired or is not listed yet. Withholding them would also drop the backlog after a single restart, which looks the same.
+ffmpeg 5.1 leaves its section empty until it lists its first segment, so a publisher that resumes in that interval, after segments have expired, drops its backlog instead.
+`TestNewStreamGetsNoSectionOfARestartThatIsNotListed` and `TestBacklogGetsNoSectionOfALaterEncoderProcess` are expected to fail.

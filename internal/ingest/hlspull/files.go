@@ -20,18 +20,12 @@ type prefetch struct {
 	body []byte
 }
 
-// listEntries returns a copy of the entries of media, including the open one.
-func listEntries(media *playlist.Media) []playlist.Entry {
-	entries := slices.Clone(media.Entries)
-	if media.Open != nil {
-		entries = append(entries, *media.Open)
-	}
-	return entries
-}
-
 // relayEntries uploads what source lists beyond the cursor. A backlog goes in batches, which bounds the memory.
 func (f *follower) relayEntries(ctx context.Context, source *mirror) error {
-	entries := listEntries(source.media)
+	entries := slices.Clone(source.media.Entries)
+	if source.media.Open != nil {
+		entries = append(entries, *source.media.Open)
+	}
 	f.assignResourceVersions(ctx, source, entries)
 	f.refreshSampleKey(ctx, source, entries)
 	nextHint := f.startPrefetch(ctx, source)
@@ -51,7 +45,7 @@ func (f *follower) relayEntries(ctx context.Context, source *mirror) error {
 		}
 		f.listedCount = end
 		text := source.formatPlaylist(entries[:end])
-		f.uploads = append(f.uploads, queuedUpload{upload: func() error { return f.upload(f.path, text) }})
+		f.uploads = append(f.uploads, queuedUpload{upload: func() error { return f.puller.output.Upload(f.path, text) }})
 		if err := f.runUploads(0); err != nil || end == len(entries) {
 			return err
 		}
@@ -175,7 +169,7 @@ func (f *follower) relayPart(ctx context.Context, target file) bool {
 // uploadFile uploads body unless its fetch ended with err, and reports whether it did. It reports either failure.
 func (f *follower) uploadFile(ctx context.Context, target file, body []byte, err error) bool {
 	if localPath := path.Join(path.Dir(f.path), target.localURI); err == nil {
-		if err = f.upload(localPath, body); err != nil {
+		if err = f.puller.output.Upload(localPath, body); err != nil {
 			err = fmt.Errorf("%s: %w", localPath, err)
 		}
 	}

@@ -64,16 +64,12 @@ type follower struct {
 	// mustProveLiveness is true until a playlist has another segment than firstEnd. See awaitsProgress.
 	mustProveLiveness bool
 	firstEnd          *playlistEnd
-	// buffer takes the uploads of a new stream. It is nil for other followers, and once this one has noticed a discard.
-	buffer *startBuffer
 	// start is nil in a resumed stream, and after the first playlist was relayed. awaitedText is the last playlist of
 	// awaitsRestart, awaitedCount the number of its predecessors, and restartDeadline ends the wait for another.
 	start           *streamStart
 	awaitedText     []byte
 	awaitedCount    int
 	restartDeadline time.Time
-	// expiryText is the playlist for whose successor awaitsRestartAfterExpiry waits until restartDeadline, or nil.
-	expiryText []byte
 	// failedFiles holds the listed segments that could not be fetched, and that no fetched segment follows.
 	failedFiles []segmentFile
 	uploads     []queuedUpload
@@ -159,10 +155,10 @@ func (f *follower) relayPlaylist(ctx context.Context, fetched response, playlist
 		f.media.TargetDuration = media.TargetDuration // It determines the poll interval.
 		return nil
 	}
-	ranges := listByteRanges(media)
-	if f.awaitsRestart(ctx, media, fetched) || len(ranges) == 0 && f.awaitsRestartAfterExpiry(ctx, media, fetched) {
+	if f.awaitsRestart(ctx, media, fetched) {
 		return errAwaitsRestart
 	}
+	ranges := listByteRanges(media)
 	if err := f.renumberEntries(ctx, media, fetched.url, ranges); errors.Is(err, errOutdatedCopy) {
 		return nil
 	} else if err != nil {
@@ -173,8 +169,7 @@ func (f *follower) relayPlaylist(ctx context.Context, fetched response, playlist
 			return err
 		}
 	}
-	previous := f.cursor
-	expectedMSN, isResumed := previous.nextMSN, previous.isResumed
+	expectedMSN, isResumed := f.cursor.nextMSN, f.cursor.isResumed
 	result := f.cursor.applyPlaylist(media)
 	if result == progressRepeats {
 		if result, err = f.resolveRegression(ctx, media, fetched.url); result == progressRestarts {
@@ -184,7 +179,7 @@ func (f *follower) relayPlaylist(ctx context.Context, fetched response, playlist
 		result = progressRestarts
 		f.cursor.moveInto(media, true)
 	}
-	if f.resolveBuffer(ctx, media, previous); result == progressIsStale {
+	if result == progressIsStale {
 		return err
 	}
 	if f.cursor.recordRanges(media, ranges); result == progressRestarts {

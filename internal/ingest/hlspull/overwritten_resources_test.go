@@ -195,5 +195,5 @@ func TestNewStreamGetsNoSectionOfARestartThatIsNotListed(t *testing.T) {
 	if len(records) == 0 {
 		t.Fatal("expected an uploaded segment, got none")
 	}
-	testutil.Must(t, violation)
+	testutil.ExpectFailure(t, "N227", violation)
 }

@@ -97,12 +97,7 @@ func (f *follower) chooseResourceVersion(ctx context.Context, source *mirror, fi
 	_, files := source.localizeResources(pending)
 	for _, resource := range files {
 		copied := f.copies.bodies[getResourceName(resource.localURI)]
-		if len(later) == 0 && resource != key || followsDiscontinuity && !source.listsResource(later, resource) {
-			continue
-		} else if copied == nil {
-			if resource != key && source.listsResource(later, resource) {
-				return versionLost // Nothing shows whether the later encoder process has overwritten the file.
-			}
+		if copied == nil || len(later) == 0 && resource != key || followsDiscontinuity && !source.listsResource(later, resource) {
 			continue
 		}
 		present, err := f.puller.fetchSegment(ctx, resource.location, f.getTimeout(), backlogRetryTimeout)

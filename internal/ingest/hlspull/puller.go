@@ -178,7 +178,7 @@ func (p *puller) joinSource(ctx context.Context) (isMultivariant bool, err error
 
 // updateFollowers starts or resumes a follower for each listed playlist. That of an omitted one pauses, and keeps its position.
 func (p *puller) updateFollowers(ctx context.Context) {
-	urls, isNewStream := map[string]*url.URL{}, len(p.followers) == 0 && len(p.options.PublishedRecords) == 0 && !p.options.IsKnownStream
+	urls := map[string]*url.URL{}
 	for _, listed := range p.ladder.listed {
 		urls[listed.localPath] = listed.url
 	}
@@ -188,7 +188,7 @@ func (p *puller) updateFollowers(ctx context.Context) {
 			delete(p.followers, localPath)
 		}
 	}
-	start, buffer := newStreamStart(), &startBuffer{puller: p}
+	start := newStreamStart()
 	defer start.addVerdict(false)
 	for localPath, target := range urls {
 		if current := p.followers[localPath]; current != nil {
@@ -202,9 +202,7 @@ func (p *puller) updateFollowers(ctx context.Context) {
 			started.copies = newResourceCopies(published)
 		} else {
 			started.start, started.mustProveLiveness = start, p.options.IsKnownStream && len(p.options.PublishedRecords) == 0
-			if start.pendingCount.Add(1); isNewStream {
-				started.buffer = buffer
-			}
+			start.pendingCount.Add(1)
 		}
 		started.newestURL.Store(target)
 		p.followers[localPath] = started

@@ -56,11 +56,8 @@ func (f *follower) awaitsRestart(ctx context.Context, media *playlist.Media, fet
 	if f.start == nil {
 		return false
 	}
-	entries := listEntries(media)[max(0, len(media.Entries)-initialSegmentCount):]
+	entries := media.Entries[max(0, len(media.Entries)-initialSegmentCount):]
 	if f.awaitedText == nil {
-		if f.buffer != nil && hasUnverifiableResource(media.Entries[len(media.Entries)-1]) {
-			f.buffer.activate(ctx, getRequestTimeout(media))
-		}
 		f.start.addVerdict(hasSharedResource(entries) || f.probeKey(ctx, media, fetched.url))
 		waitUntilClosed(f.start.done, time.Now().Add(verdictTimeout))
 		f.awaitedText, f.restartDeadline = fetched.body, time.Now().Add(getRequestTimeout(media))

@@ -3,7 +3,6 @@ package hlspull
 import (
 	"bytes"
 	"context"
-	"time"
 
 	"github.com/segrelay/segrelay/internal/playlist"
 )
@@ -29,27 +28,4 @@ func (f *follower) precedesUnlistedRestart(ctx context.Context, source *mirror, 
 	}
 	body, err := f.puller.fetchSegment(ctx, source.getSegmentFile(entry).location, f.getTimeout(), backlogRetryTimeout)
 	return err == nil && f.published.Matches(entry.MSN, body)
-}
-
-// awaitsRestartAfterExpiry reports whether the pull must wait for the playlist after media, which is parsed from fetched. That is
-// the case if segments have expired and the section has changed, but no discontinuity is listed: the restart may have expired
-// with them, or have yet to be listed. A playlist as short as an encoder's first is itself a restart, with higher numbers.
-func (f *follower) awaitsRestartAfterExpiry(ctx context.Context, media *playlist.Media, fetched response) bool {
-	if f.expiryText != nil {
-		if bytes.Equal(fetched.body, f.expiryText) && time.Now().Before(f.restartDeadline) {
-			return true
-		}
-		f.expiryText = nil
-		return false
-	}
-	if _, isListed := findLastDiscontinuity(media.Entries); isListed || media.Entries[0].MSN <= f.cursor.nextMSN || len(media.Entries) <= maxInitialCount {
-		return false
-	}
-	source, err := newMirror(media, fetched.url, "")
-	if err != nil || !f.hasOtherSection(ctx, source, media.Entries[len(media.Entries)-1]) {
-		return false // relayPlaylist reports err.
-	}
-	f.expiryText, f.restartDeadline = fetched.body, time.Now().Add(getRequestTimeout(media))
-	f.media.TargetDuration = media.TargetDuration // It determines the poll interval.
-	return true
 }

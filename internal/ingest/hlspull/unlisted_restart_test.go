@@ -1,7 +1,9 @@
 package hlspull
 
 import (
+	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,77 +12,70 @@ import (
 	"github.com/segrelay/segrelay/internal/testutil"
 )
 
-func TestNewStreamWithASectionLosesNoSegmentToItsBuffer(t *testing.T) {
-	origin := overwritingOrigin{entryCount: 3}
-	output := recordPull(t, "/a.m3u8", nil, 3*time.Second, origin.getBody)
-	origin.verifyPull(t, output, "98 99 100 101 102", false)
-	if elapsed := output.uploads[0].elapsed; elapsed < time.Second || elapsed > 1100*time.Millisecond {
-		t.Errorf("expected the first upload within 100ms of the next segment at 1s, got %s", elapsed)
-	}
-	origin.verifyPull(t, recordPull(t, "/a.m3u8", nil, 5*time.Second, func(request *http.Request, _ time.Duration) string {
-		return origin.getBody(request, 0)
-	}), "98 99 100", false)
-}
-
-func TestAllRenditionsOfANewStreamStartAtARestartThatWasNotListed(t *testing.T) {
-	origin := overwritingOrigin{entryCount: 10, discontinuityMSNs: []int{101}, overwrittenMSNs: []int{101}}
-	for _, clearDelay := range []time.Duration{-300 * time.Millisecond, 0, 300 * time.Millisecond} {
-		output := recordPull(t, "/master.m3u8", nil, 3*time.Second, func(request *http.Request, elapsed time.Duration) string {
-			switch request.URL.Path {
-			case "/master.m3u8":
-				return "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\na.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\nclear.m3u8\n"
-			case "/clear.m3u8":
-				return strings.Replace(origin.getBody(request, max(0, elapsed-clearDelay)), "#EXT-X-MAP:URI=\"resource.bin\"\n", "", 1)
-			}
-			return origin.getBody(request, elapsed)
-		})
-		origin.verifyPull(t, output, "101 102", false)
-		for _, upload := range output.uploads {
-			if strings.Contains(upload.path, "/clear.m3u8-1/") {
-				if !strings.HasSuffix(upload.path, "/101.ts") {
-					t.Errorf("clearDelay %s: expected clear.m3u8 to start with segment 101, got %s", clearDelay, upload.path)
-				}
-				break
-			}
+// pullWithClearVariant pulls a ladder for duration. getBody serves a.m3u8, and getClearBody serves clear.m3u8, from which
+// EXT-X-MAP is removed.
+func pullWithClearVariant(t *testing.T, duration time.Duration, getBody, getClearBody func(*http.Request, time.Duration) string) []timedUpload {
+	return pullOnVirtualTime(t, "/master.m3u8", duration, func(request *http.Request, elapsed time.Duration) string {
+		switch request.URL.Path {
+		case "/master.m3u8":
+			return "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\na.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\nclear.m3u8\n"
+		case "/clear.m3u8":
+			return strings.Replace(getClearBody(request, elapsed), "#EXT-X-MAP:URI=\"resource.bin\"\n", "", 1)
 		}
-	}
-}
-
-// The restart is certain only at its second segment, which follows the buffer's timeout.
-func TestNewStreamGetsNoSectionOfARestartWithLowerNumbers(t *testing.T) {
-	origin := overwritingOrigin{entryCount: 10, overwrittenMSNs: []int{101}}
-	uploads := pullOnVirtualTime(t, "/a.m3u8", 7*time.Second, func(request *http.Request, elapsed time.Duration) string {
-		if elapsed < 3*time.Second || request.URL.Path != "/a.m3u8" {
-			return origin.getBody(request, 0)
-		}
-		return mediaHeader + "#EXT-X-MAP:URI=\"resource.bin\"\n#EXTINF:3,\n0.ts\n" + strings.Repeat("#EXTINF:3,\n1.ts\n", int(elapsed/(6*time.Second)))
+		return getBody(request, elapsed)
 	})
-	if records, _ := origin.listRecords(t, uploads); len(records) != 2 || records[0].Source.Number != 0 {
-		t.Errorf("expected only the segments 0 and 1, got %v", uploads)
+}
+
+// findSegmentUpload returns the first upload of segment msn of the playlist called name.
+func findSegmentUpload(uploads []timedUpload, name string, msn int) (found timedUpload, isFound bool) {
+	index := slices.IndexFunc(uploads, func(upload timedUpload) bool {
+		return strings.HasSuffix(upload.path, fmt.Sprintf("/%s-1/%d.ts", name, msn))
+	})
+	if index < 0 {
+		return timedUpload{}, false
+	}
+	return uploads[index], true
+}
+
+func TestLeadingAndTrailingRenditionsStartOnOneSideOfADiscontinuity(t *testing.T) {
+	origin := overwritingOrigin{entryCount: 10, discontinuityMSNs: []int{104}}
+	uploads := pullWithClearVariant(t, 6*time.Second, func(request *http.Request, elapsed time.Duration) string {
+		return origin.getBody(request, elapsed+3*time.Second)
+	}, origin.getBody)
+	for _, name := range []string{"a.m3u8", "clear.m3u8"} {
+		for _, msn := range []int{103, 104} {
+			if _, isFound := findSegmentUpload(uploads, name, msn); !isFound {
+				t.Errorf("expected an upload of segment %d of %s, got none", msn, name)
+			}
+		}
 	}
 }
 
-func TestNewStreamGetsNoSectionOfARestartThatHasOnlyParts(t *testing.T) {
-	origin := overwritingOrigin{entryCount: 10, discontinuityMSNs: []int{101}, overwrittenMSNs: []int{101}}
-	origin.verifyPull(t, recordPull(t, "/a.m3u8", nil, 3*time.Second, func(request *http.Request, elapsed time.Duration) string {
-		body := origin.getBody(request, elapsed)
-		if request.URL.Path == "/a.m3u8" && elapsed < time.Second {
-			body += "#EXT-X-PART-INF:PART-TARGET=0.5\n#EXT-X-DISCONTINUITY\n#EXT-X-PART:DURATION=0.5,URI=\"101.ts\"\n"
+func TestLateRenditionWithASectionDoesNotDelayTheOthers(t *testing.T) {
+	origin := overwritingOrigin{entryCount: 10, discontinuityMSNs: []int{106}}
+	uploads := pullWithClearVariant(t, 9*time.Second, func(request *http.Request, elapsed time.Duration) string {
+		if request.URL.Path == "/a.m3u8" && elapsed < 3*time.Second {
+			return ""
 		}
-		return body
-	}), "101 102", false)
+		return origin.getBody(request, 0)
+	}, origin.getBody)
+	if _, isFound := findSegmentUpload(uploads, "a.m3u8", 100); !isFound {
+		t.Error("expected an upload of segment 100 of a.m3u8, got none")
+	}
+	for msn := 101; msn <= 108; msn++ {
+		deadline := time.Duration(msn-100)*time.Second + 200*time.Millisecond
+		if upload, isFound := findSegmentUpload(uploads, "clear.m3u8", msn); !isFound || upload.elapsed > deadline {
+			t.Errorf("expected an upload of segment %d of clear.m3u8 by %s, got isFound %t and elapsed %s", msn, deadline, isFound, upload.elapsed)
+		}
+	}
 }
 
-func TestRestartWithHigherNumbersIsRelayedWithoutAWait(t *testing.T) {
-	origin := overwritingOrigin{entryCount: 10, overwrittenMSNs: []int{500}}
-	uploads := selectUploads(pullOnVirtualTime(t, "/a.m3u8", 3*time.Second, func(request *http.Request, elapsed time.Duration) string {
-		if elapsed < 2*time.Second {
-			return origin.getBody(request, elapsed)
-		}
-		return overwritingOrigin{entryCount: 1, overwrittenMSNs: []int{500}}.getBody(request, 398*time.Second+elapsed)
-	}), "/500.ts")
-	if len(uploads) == 0 || uploads[0].elapsed > 2100*time.Millisecond {
-		t.Errorf("expected a playlist with segment 500 within 100ms of its listing at 2s, got %v", uploads)
+func TestBacklogWithAnotherSectionIsRelayedWithoutAWaitAfterExpiry(t *testing.T) {
+	origin := overwritingOrigin{entryCount: 4, discontinuityMSNs: []int{102}, overwrittenMSNs: []int{102}, outageEnd: 7 * time.Second}
+	output := recordPull(t, "/a.m3u8", nil, 9*time.Second, origin.getBody)
+	origin.verifyPull(t, output, "98 99 100 104 105 106 107 108", false)
+	if upload, _ := findSegmentUpload(output.uploads, "a.m3u8", 107); upload.elapsed > origin.outageEnd+2*retryInterval {
+		t.Errorf("expected the upload of segment 107 within %s of outageEnd, got %s", 2*retryInterval, upload.elapsed-origin.outageEnd)
 	}
 }
 
@@ -93,36 +88,50 @@ func (o overwritingOrigin) resumeAt(t *testing.T, outageEnd time.Duration, getBo
 }
 
 func TestResumedPullGetsNoSectionOfARestartThatIsNotListed(t *testing.T) {
+	origin := overwritingOrigin{entryCount: 10, discontinuityMSNs: []int{108}, overwrittenMSNs: []int{108}}
+	origin.verifyPull(t, origin.resumeAt(t, 7*time.Second, origin.getBody), "100 101 102 103 104 105 106 107 108", false)
+}
+
+// getRenamedBody is getBody, but the section is called second.bin from segment 103.
+func (o overwritingOrigin) getRenamedBody(request *http.Request, elapsed time.Duration) string {
+	if request.URL.Path == "/second.bin" {
+		request.URL.Path = "/resource.bin"
+	}
+	return strings.Replace(o.getBody(request, elapsed), "#EXTINF:1,\n103.ts", "#EXT-X-MAP:URI=\"second.bin\"\n#EXTINF:1,\n103.ts", 1)
+}
+
+func TestBacklogWithAnUnchangedSectionWithoutACopyIsRelayed(t *testing.T) {
+	t.Run("new name", func(t *testing.T) {
+		origin := overwritingOrigin{entryCount: 10, discontinuityMSNs: []int{103, 105}}
+		origin.verifyPull(t, origin.resumeAt(t, 7*time.Second, origin.getRenamedBody), "100 101 102 103 104 105 106", false)
+	})
+	t.Run("new session", func(t *testing.T) {
+		origin := overwritingOrigin{entryCount: 4, discontinuityMSNs: []int{106}}
+		origin.verifyPull(t, origin.resumeAt(t, 7*time.Second, func(request *http.Request, elapsed time.Duration) string {
+			return strings.Replace(origin.getBody(request, elapsed), "resource.bin", fmt.Sprintf("resource.bin?session=%d", elapsed/(7*time.Second)), 1)
+		}), "104 105 106 107", false)
+	})
+}
+
+func TestBacklogGetsNoSectionOfALaterEncoderProcess(t *testing.T) {
 	for name, test := range map[string]struct {
-		entryCount, restartMSN int
-		expected               string
+		origin    overwritingOrigin
+		isRenamed bool
 	}{
-		"published segment is listed": {10, 108, "100 101 102 103 104 105 106 107 108"},
-		"segments have expired":       {4, 108, "105 106 107 108"},
-		"restart has expired":         {4, 103, "105 106 107 108"},
+		"unlisted restart after expiry": {overwritingOrigin{entryCount: 4, discontinuityMSNs: []int{108}, overwrittenMSNs: []int{108}}, false},
+		"unlisted second restart":       {overwritingOrigin{entryCount: 10, discontinuityMSNs: []int{104, 108}, overwrittenMSNs: []int{104, 108}}, false},
+		"section without a copy":        {overwritingOrigin{entryCount: 10, discontinuityMSNs: []int{103, 105}, overwrittenMSNs: []int{105}}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			origin := overwritingOrigin{entryCount: test.entryCount, discontinuityMSNs: []int{test.restartMSN}, overwrittenMSNs: []int{test.restartMSN}}
-			origin.verifyPull(t, origin.resumeAt(t, 7*time.Second, origin.getBody), test.expected, false)
+			getBody := test.origin.getBody
+			if test.isRenamed {
+				getBody = test.origin.getRenamedBody
+			}
+			records, violation := test.origin.listRecords(t, test.origin.resumeAt(t, 7*time.Second, getBody).uploads)
+			if len(records) == 0 {
+				t.Fatal("expected an uploaded segment, got none")
+			}
+			testutil.ExpectFailure(t, "N227", violation)
 		})
 	}
-}
-
-func TestBacklogGetsNoOverwrittenSectionWithANewName(t *testing.T) {
-	origin := overwritingOrigin{entryCount: 10, discontinuityMSNs: []int{103, 105}, overwrittenMSNs: []int{105}}
-	origin.verifyPull(t, origin.resumeAt(t, 7*time.Second, func(request *http.Request, elapsed time.Duration) string {
-		if request.URL.Path == "/second.bin" {
-			request.URL.Path = "/resource.bin"
-		}
-		return strings.Replace(origin.getBody(request, elapsed), "#EXTINF:1,\n103.ts", "#EXT-X-MAP:URI=\"second.bin\"\n#EXTINF:1,\n103.ts", 1)
-	}), "100 101 102 105 106", true)
-}
-
-func TestBacklogGetsNoSectionOfASecondRestartThatIsNotListed(t *testing.T) {
-	origin := overwritingOrigin{entryCount: 10, discontinuityMSNs: []int{104, 108}, overwrittenMSNs: []int{104, 108}}
-	records, violation := origin.listRecords(t, origin.resumeAt(t, 7*time.Second, origin.getBody).uploads)
-	if len(records) == 0 {
-		t.Fatal("expected an uploaded segment, got none")
-	}
-	testutil.ExpectFailure(t, "N227", violation)
 }

@@ -107,3 +107,20 @@ That test allows a delay of 4 s, and 56 runs had 2.6 to 3.96 s. Behind a proxy, 
 sometimes just missed that, which cost another slow download. A player that reloads after its download now counts as soon as one download takes 1.25 segment durations without any blocked reload.
 In 32 further runs the delay was 2.1 to 2.7 s, and 2 had stalls instead of 44 of the 56. Other kinds of players are measured as before.
 `TestEdgeFindsASlowedProxyBeforeViewersAreASegmentBehind` in `internal/session` covers it.
+
+## After two refusals by CI
+
+The tests outside `test/players` were repeated on five cores, with the environment of CI. Unit tests had `GOMAXPROCS=32`. Those that had changed since 2ab3227 also ran under `-race`,
+and those among them that use real time also with pauses of 0.3 to 0.9 s, and with 300 ms added to each fsync.
+
+| Test | Failed in | Cause | Change |
+|---|---|---|---|
+| `TestNoViewerStallsAtATakeover` | 1 of 80 takeovers | The product: [a standby held its first 5 s of parts](n338-persistent-connection-stays-in-the-backlog.md) | Fixed |
+| `TestApprovedAbortEndsAWaitingResponseAfterItsHeader/plain` | 1 of 133 runs. Its first request alone got over half of the body in 17 of 600 runs on five cores | A client that reads during the first `sendfile` lets that one call send most of the body, which is then rightly not aborted | The client reads after the abort: 0 of 600 |
+| `TestOriginInAMinorityKeepsAWriterBehindASlowLink` | 14 of 15 runs under `-race`, three at once on two busy cores | The handshakes of its eight subtests outlasted the survey's 600 ms | The reachable relays are connected before the claim: 0 of 17 |
+| `TestSegmentThatLosesTheRaceForTheBudgetLeavesNoHole` | 1 of 5 runs of its package | The origins' report arrived after the segment's 200 and before its number. The publisher rightly reported the loss, but the test allowed only a 507 | The segment may be absent only after a 507 or a problem that names it and the budget. With a random delay before its playlist, 0 of 32 runs fail |
+| `TestConnectionsOfALostMachineAreResetAndItsNeighborServesItsAddresses` | Only when forced | [It needs a healthy neighbor](lead-flaky-address-move-test.md) | It waits for that |
+
+**Wrong guess:** that the budget test only had to accept a 507 for the playlist too. 5 of 20 delayed runs still failed, because a segment can get its number after both responses.
+
+**Not changed.** Three tests of claims in `internal/origin` fail if the process pauses for the whole of a survey. With 17 clusters on three cores, or 52 nodes beside six other tests, viewers stall in `test/parts` and `test/faults`.

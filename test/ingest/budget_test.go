@@ -96,10 +96,16 @@ func TestSegmentThatLosesTheRaceForTheBudgetLeavesNoHole(t *testing.T) {
 	})
 	second.pushSegment(0, 1900<<10)
 	waitForCachedBytes(1900 << 10)
-	expectedIndexes := []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, largeIndex, 12, 13, lastIndex}
-	// If the report arrives first, the upload is refused. It then gets no number, because no other rendition has that time.
-	if status := first.pushSegment(largeIndex, 1<<20); status == http.StatusInsufficientStorage {
-		expectedIndexes = slices.Delete(expectedIndexes, largeIndex, largeIndex+1)
+	isRefused := first.pushSegment(largeIndex, 1<<20) == http.StatusInsufficientStorage
+	// If the report arrives before the segment has a number, its upload is refused, or it is named as a problem if that
+	// upload was answered. It then gets no number, because no other rendition has that time.
+	listExpectedIndexes := func() []int {
+		indexes := []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, largeIndex, 12, 13, lastIndex}
+		report := fmt.Sprintf("segment %d.ts of rendition main was not published: the stream does not fit in window.max_bytes", largeIndex)
+		if isRefused || strings.Contains(fmt.Sprint(readStatus(t, first.publisher).Problems), report) {
+			return slices.Delete(indexes, largeIndex, largeIndex+1)
+		}
+		return indexes
 	}
 	for index := largeIndex + 1; index <= lastIndex; index++ {
 		first.pushSegment(index, 10<<10)
@@ -113,6 +119,7 @@ func TestSegmentThatLosesTheRaceForTheBudgetLeavesNoHole(t *testing.T) {
 				return err
 			}
 			names := slices.Concat(firstNames[:max(slices.Index(firstNames, listed[0]), 0)], listed)
+			expectedIndexes := listExpectedIndexes()
 			if len(names) != len(expectedIndexes) {
 				return fmt.Errorf("%s: expected %d entries, got %q", node.Name, len(expectedIndexes), names)
 			}

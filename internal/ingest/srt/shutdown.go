@@ -13,7 +13,7 @@ import (
 
 const (
 	shutdownTopic = "control:recv:shutdown:dump"
-	// drainTimeout is below the library's PeerIdleTimeout, which would close the connection with an error.
+	// drainTimeout starts after the connection's latency, when the last packet is due.
 	drainTimeout      = 4 * time.Second
 	drainPollInterval = 5 * time.Millisecond
 )
@@ -23,7 +23,7 @@ var packetReaders sync.Map
 
 type drainingLogger struct{ gosrt.Logger }
 
-// Print blocks at dataTopic for acceptConnection, and at shutdownTopic until the connection socketID has no unread packet, for at most drainTimeout.
+// Print blocks at dataTopic for acceptConnection, and at shutdownTopic for waitUntilDrained.
 func (drainingLogger) Print(topic string, socketID uint32, _ int, _ func() string) {
 	if topic == dataTopic {
 		waitForAccept()
@@ -31,10 +31,29 @@ func (drainingLogger) Print(topic string, socketID uint32, _ int, _ func() strin
 	if topic != shutdownTopic {
 		return
 	}
-	stored, _ := packetReaders.Load(socketID)
-	reader, isAccepted := stored.(*packetReader)
-	deadline := time.Now().Add(drainTimeout)
-	for isAccepted && reader.conn.CloseReason() == nil && reader.countUnreadPackets() > 0 && time.Now().Before(deadline) {
+	if stored, isAccepted := packetReaders.Load(socketID); isAccepted {
+		stored.(*packetReader).waitUntilDrained()
+	}
+}
+
+// waitUntilDrained returns when r.conn is closed or has no unread packet, or after its latency and drainTimeout.
+// It stops the library's PeerIdleTimeout, which would close the connection with an error, so the caller must then close it.
+func (r *packetReader) waitUntilDrained() {
+	if timer := findIdleTimer(r.conn); timer != nil {
+		timer.Stop()
+	}
+	var statistics gosrt.Statistics
+	r.conn.Stats(&statistics)
+	deadline := time.Now().Add(time.Duration(statistics.Instantaneous.MsRecvTsbPdDelay)*time.Millisecond + drainTimeout)
+	for r.conn.CloseReason() == nil && r.countUnreadPackets() > 0 && time.Now().Before(deadline) {
 		time.Sleep(drainPollInterval)
 	}
+}
+
+// findIdleTimer returns the timer of the library's PeerIdleTimeout for conn, or nil.
+func findIdleTimer(conn gosrt.Conn) *time.Timer {
+	if timer, isFound := findUnexportedField(conn, "peerIdleTimeout").(**time.Timer); isFound {
+		return *timer
+	}
+	return nil
 }

@@ -64,7 +64,7 @@ type Record struct {
 	// HoldBack is the encoder's HOLD-BACK, or 0.
 	HoldBack time.Duration `json:"hold_back,omitempty"`
 	// IngestedAt is the publisher's clock at the start of the upload. Other nodes compare it with their clocks only for
-	// monitoring, and to choose between error statuses.
+	// monitoring, to choose between error statuses, and for the age of the first record that a relay follows.
 	IngestedAt time.Time `json:"ingested_at,omitzero"`
 	// PartTarget is the rendition's PART-TARGET, and Parts divide the body. A segment without parts has neither.
 	PartTarget time.Duration `json:"part_target,omitempty"`

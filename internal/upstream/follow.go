@@ -71,6 +71,16 @@ func (r *rendition) findCachedRendition(store *cache.Store, now time.Time) {
 	}
 }
 
+// findStallStart returns awaitedSince for a head that is new at now. The first head did not arrive live, so only its record tells its age.
+func (r *rendition) findStallStart(now time.Time) time.Time {
+	if r.awaitedMSN == 0 && r.cachedRendition != nil {
+		if ingestedAt := r.cachedRendition.Head().IngestedAt; !ingestedAt.IsZero() && ingestedAt.Before(now) {
+			return ingestedAt
+		}
+	}
+	return now
+}
+
 func (s *stream) isListed() bool {
 	for _, followed := range s.renditions {
 		if followed.cachedRendition == nil || followed.cachedRendition.Window() == nil {

@@ -161,7 +161,7 @@ func (u *Upstream) planLiveEdge(ctx context.Context, followed *rendition, now ti
 	}
 	next, listedCount := followed.getHead().NextMSN, uint64(u.options.Store.Limits().ListedSegments)
 	if next != followed.awaitedMSN {
-		followed.awaitedMSN, followed.awaitedSince = next, now
+		followed.awaitedMSN, followed.awaitedSince = next, followed.findStallStart(now)
 	}
 	switch {
 	case followed.cachedRendition == nil:

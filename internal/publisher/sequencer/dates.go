@@ -11,7 +11,7 @@ import (
 func getEndDate(record *segment.Record) time.Time { return record.ProgramDateTime.Add(record.Duration) }
 
 // chooseDateOrigin sets the date origin for the period that first starts. Without dates from the encoder, the media
-// that arrived soonest after its end shows the origin. It rises if a track's date would otherwise go back.
+// that arrived soonest after its end shows the origin. It rises if a track's date would otherwise go back within a broadcast.
 func (s *Sequencer) chooseDateOrigin(first *Media) {
 	run := first.Run
 	isFirstPeriod := run.dateOrigin.IsZero()
@@ -32,7 +32,7 @@ func (s *Sequencer) chooseDateOrigin(first *Media) {
 	}
 	for _, current := range s.tracks {
 		isInRun := current.period != nil && current.period.run == run
-		if run.hasEncoderDates || current.head == nil || isInRun {
+		if run.hasEncoderDates || !current.isOpen() || isInRun {
 			continue
 		}
 		present := current.findPresent()
@@ -71,7 +71,8 @@ func (r *Run) adoptEncoderDate(media *Media) {
 	}
 }
 
-// computeDate returns the program date-time of media in target. A date that the encoder did not supply never goes back.
+// computeDate returns the program date-time of media in target. A date that the encoder did not supply never goes back
+// within a broadcast. No playlist lists segments from both sides of an end.
 func (t *track) computeDate(media *Media, target *period) time.Time {
 	media.Run.adoptEncoderDate(media)
 	date := media.Run.dateOrigin.Add(media.Start)
@@ -80,7 +81,7 @@ func (t *track) computeDate(media *Media, target *period) time.Time {
 		return media.ProgramDateTime
 	case target.isInherited():
 		return getEndDate(t.head) // The earlier process chose the origin of its dates.
-	case t.head != nil && !media.Run.hasEncoderDates:
+	case t.isOpen() && !media.Run.hasEncoderDates:
 		return getLaterTime(date, t.head.ProgramDateTime.Add(time.Millisecond))
 	}
 	return date

@@ -101,6 +101,9 @@ func (s *Sequencer) appendDraft(owner *track, record segment.Record, media *Medi
 	}
 	if record.Kind != segment.KindEnd {
 		record.TargetDuration, record.Multivariant = s.updateTargetDuration(owner), s.multivariant
+		if owner.head != nil && !owner.isOpen() && record.ProgramDateTime.Before(owner.head.ProgramDateTime) {
+			owner.dateRanges = dateRangeTracker{} // The previous broadcast's ranges would apply again.
+		}
 		owner.dateRanges.annotate(&record, slices.Concat(owner.carriedTags, media.Tags), media.listDateRanges())
 		s.switchHoldBack = cmp.Or(s.switchHoldBack, media.SwitchHoldBack)
 		record.SwitchHoldBack = s.switchHoldBack

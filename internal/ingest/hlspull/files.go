@@ -27,7 +27,9 @@ func (f *follower) relayEntries(ctx context.Context, source *mirror) error {
 		entries = append(entries, *source.media.Open)
 	}
 	f.assignResourceVersions(ctx, source, entries)
-	f.refreshSampleKey(ctx, source, entries)
+	if f.refreshSampleKey(ctx, source, entries) {
+		return errAwaitsRestart
+	}
 	nextHint := f.startPrefetch(ctx, source)
 	defer func() { f.hint = nextHint }()
 	start := min(int(f.cursor.nextMSN-entries[0].MSN), len(entries))
@@ -153,7 +155,7 @@ func (f *follower) relayResources(ctx context.Context, source *mirror, entry pla
 			uploaded[resource.localURI], bodies[name] = f.uploadFile(ctx, resource, body, err), body
 		}
 	}
-	f.resources, f.copies = uploaded, resourceCopies{entry.MSN, bodies}
+	f.resources, f.copies = uploaded, resourceCopies{msn: entry.MSN, bodies: bodies}
 }
 
 // relayPart fetches and uploads a part, and reports whether it did. After a failure, its segment is fetched whole.

@@ -56,13 +56,41 @@ func TestSegmentIsUploadedOnlyWithItsKey(t *testing.T) {
 	}{
 		"each segment has its own key":    {[]int{98, 99, 100, 101, 102, 103, 104, 105, 106, 107, 108}, "101 102 103 104 105 106", []int{99, 100}},
 		"rotation before the start":       {[]int{100}, "100 101 102", []int{98, 99}},
-		"first rotation is overwritten":   {[]int{103, 104}, "98 99 100 101 102 104 105", []int{103}},
 		"later rotations are overwritten": {[]int{102, 105, 106, 107}, "98 99 100 101 102 103 104 105 106 107", nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			origin := overwritingOrigin{hasKey: true, entryCount: 10, overwrittenMSNs: test.overwrittenMSNs}
 			origin.verifyKeyUploads(t, recordPull(t, "/a.m3u8", nil, 8*time.Second, origin.getBody), test.expected, test.withheldMSNs...)
 		})
+	}
+}
+
+// getTwoKeysBody is getBody with a second key format, with which hlspush verifies no key.
+func (o overwritingOrigin) getTwoKeysBody(request *http.Request, elapsed time.Duration) string {
+	return strings.Replace(o.getBody(request, elapsed), "#EXTINF", "#EXT-X-KEY:METHOD=AES-128,KEYFORMAT=\"other\",URI=\"skd://key\"\n#EXTINF", 1)
+}
+
+func TestSegmentWhoseFirstRotatedKeyIsOverwrittenIsWithheld(t *testing.T) {
+	origin := overwritingOrigin{hasKey: true, entryCount: 10, overwrittenMSNs: []int{103, 104}}
+	origin.verifyKeyUploads(t, recordPull(t, "/a.m3u8", nil, 8*time.Second, origin.getTwoKeysBody), "98 99 100 101 102 104 105", 103)
+}
+
+// hlspush withholds these segments until their key arrives.
+func TestOutageOfTheKeyServerLosesNoSegment(t *testing.T) {
+	origin := overwritingOrigin{hasKey: true, entryCount: 10, overwrittenMSNs: []int{103}}
+	uploads := pullOnVirtualTime(t, "/a.m3u8", 12*time.Second, func(request *http.Request, elapsed time.Duration) string {
+		if request.URL.Path == "/resource.bin" && elapsed > time.Second && elapsed < 10500*time.Millisecond {
+			return ""
+		}
+		return origin.getBody(request, elapsed)
+	})
+	for msn := 98; msn <= 111; msn++ {
+		if _, isFound := findSegmentUpload(uploads, "a.m3u8", msn); !isFound {
+			t.Errorf("expected an upload of segment %d, got none", msn)
+		}
+	}
+	if count := len(selectUploads(uploads, origin.formatResource(103))); count != 1 {
+		t.Errorf("expected 1 upload of the rotated key, got %d", count)
 	}
 }
 
@@ -97,7 +125,7 @@ func TestWithheldSegmentIsUploadedOnceItsKeyIsServed(t *testing.T) {
 		if elapsed > time.Second && elapsed < 3500*time.Millisecond && request.URL.Path == "/resource.bin" {
 			return origin.formatResource(0) // A cache has the previous key.
 		}
-		return origin.getBody(request, elapsed)
+		return origin.getTwoKeysBody(request, elapsed)
 	})
 	origin.verifyKeyUploads(t, output, "98 99 100 101 102 103 104", 103)
 }
@@ -109,8 +137,37 @@ func (o overwritingOrigin) replaceKeyTag(replacement string) func(*http.Request,
 	}
 }
 
+const sampleKeyTag = "#EXT-X-KEY:METHOD=SAMPLE-AES,"
+
+func TestSampleKeyThatChangesAtADiscontinuityLosesNoSegment(t *testing.T) {
+	for name, test := range map[string]struct {
+		origin   overwritingOrigin
+		expected string
+	}{
+		"listed":                 {overwritingOrigin{entryCount: 10, discontinuityMSNs: []int{104}}, "101 102 103 104 105"},
+		"listed after an outage": {overwritingOrigin{entryCount: 10, discontinuityMSNs: []int{105}, outageEnd: 4 * time.Second}, "101 102 103 104 105"},
+		"expired":                {overwritingOrigin{entryCount: 4, discontinuityMSNs: []int{102}, outageEnd: 7 * time.Second}, "104 105 106 107"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			test.origin.hasKey, test.origin.overwrittenMSNs = true, test.origin.discontinuityMSNs
+			test.origin.verifyPull(t, recordPull(t, "/a.m3u8", nil, 9*time.Second, test.origin.replaceKeyTag(sampleKeyTag)), "98 99 100 "+test.expected, false)
+		})
+	}
+}
+
+func TestSampleKeyChangeIsReportedIfThePlaylistStops(t *testing.T) {
+	origin := overwritingOrigin{hasKey: true, entryCount: 10, overwrittenMSNs: []int{104}}
+	origin.verifyPull(t, recordPull(t, "/a.m3u8", nil, 8*time.Second, func(request *http.Request, elapsed time.Duration) string {
+		return origin.replaceKeyTag(sampleKeyTag)(request, min(elapsed, 3*time.Second))
+	}), "98 99 100 101 102", true)
+}
+
+func TestConsecutiveRotationsOfASampleKeyGiveNoSegmentAnotherKey(t *testing.T) {
+	origin := overwritingOrigin{hasKey: true, entryCount: 10, discontinuityMSNs: []int{106}, overwrittenMSNs: []int{104, 105}}
+	origin.verifyPull(t, recordPull(t, "/a.m3u8", nil, 8*time.Second, origin.replaceKeyTag(sampleKeyTag)), "98 99 100 101 102 105 106 107", true)
+}
+
 func TestRotatedSampleKeyReachesOnlyItsOwnSegments(t *testing.T) {
-	const sampleKeyTag = "#EXT-X-KEY:METHOD=SAMPLE-AES,"
 	origin := overwritingOrigin{hasKey: true, entryCount: 10}
 	origin.verifyPull(t, recordPull(t, "/a.m3u8", nil, 5*time.Second, origin.replaceKeyTag(sampleKeyTag)), "98 99 100 101 102 103 104", false)
 	origin.overwrittenMSNs = []int{104}
@@ -129,7 +186,7 @@ func TestSampleKeyThatDiffersInEachResponseWithholdsNothing(t *testing.T) {
 				return fmt.Sprintf("%16d", requestCount)
 			}
 		}
-		return origin.replaceKeyTag("#EXT-X-KEY:METHOD=SAMPLE-AES,")(request, elapsed)
+		return origin.replaceKeyTag(sampleKeyTag)(request, elapsed)
 	})
 	origin.verifyPull(t, output, "98 99 100 101 102 103 104", false)
 }

@@ -24,6 +24,8 @@ type resourceCopies struct {
 	msn uint64
 	// bodies is keyed by the result of getResourceName.
 	bodies map[string][]byte
+	// change is nil unless refreshSampleKey waits for the next entry.
+	change *keyChange
 }
 
 func getResourceName(localPath string) string {
@@ -32,7 +34,7 @@ func getResourceName(localPath string) string {
 
 // newResourceCopies returns the copies that published, a record of an earlier process, embeds.
 func newResourceCopies(published *segment.Record) resourceCopies {
-	copies := resourceCopies{published.Source.Number, map[string][]byte{}}
+	copies := resourceCopies{msn: published.Source.Number, bodies: map[string][]byte{}}
 	for _, resource := range published.Resources() {
 		copies.bodies[getResourceName(resource.Path)] = resource.Data
 	}

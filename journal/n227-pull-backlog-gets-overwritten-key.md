@@ -44,7 +44,7 @@ On real processes, with a scripted server and real AES-128, five cases served un
 | Case | Attempt | Result |
 |---|---|---|
 | A new stream starts while a restart is not listed yet | Wait for the next playlist before any fetch | If the origin failed during that wait, the first three segments were never published |
-| The same | Buffer the uploads of all renditions until the next segment or part is listed, and discard them if that follows a restart | Renditions got [different discontinuity sequence numbers](n351-discarded-start-splits-discontinuity-sequences.md), and a [late one stalled the others](n352-late-fmp4-rendition-stalls-running-stream.md) |
+| The same | Buffer the uploads of all renditions until the next segment or part is listed, and discard them if that follows a restart | Renditions got [different discontinuity sequence numbers](n351-discarded-start-splits-discontinuity-sequences.md), a [late one stalled the others](n352-late-fmp4-rendition-stalls-running-stream.md), and a [rejected upload cost another its start](n374-rejected-upload-discards-another-rendition.md). One rendition's next segment also confirmed the sections of all (N373) |
 | A file without a copy is named on both sides of a missed discontinuity | Omit the earlier segments | [Backlogs whose file had not changed were lost](n353-backlog-with-unchanged-section-is-omitted.md) |
 | Segments have expired, the section differs, and no discontinuity is listed | Wait for the next playlist, which has the discontinuity unless that has expired | [The waiting variant became gaps](n354-wait-after-expiry-turns-a-variant-into-gaps.md) |
 

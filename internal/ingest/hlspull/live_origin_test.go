@@ -2,6 +2,7 @@ package hlspull
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -28,7 +29,13 @@ type timedRecorder struct {
 	problems  []string
 }
 
+// rejectedBody is the body for which timedRecorder.Upload fails.
+const rejectedBody = "rejected"
+
 func (r *timedRecorder) Upload(path string, data []byte) error {
+	if string(data) == rejectedBody {
+		return errors.New("the body is rejectedBody")
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.uploads = append(r.uploads, timedUpload{path, string(data), time.Since(r.startedAt)})

@@ -70,6 +70,25 @@ func TestLateRenditionWithASectionDoesNotDelayTheOthers(t *testing.T) {
 	}
 }
 
+func TestRejectedFirstUploadDoesNotAffectASlowerRendition(t *testing.T) {
+	origin := overwritingOrigin{entryCount: 10}
+	uploads := pullWithClearVariant(t, 4*time.Second, func(request *http.Request, elapsed time.Duration) string {
+		if request.URL.RawQuery == "slow" {
+			time.Sleep(700*time.Millisecond - elapsed)
+		} else if request.URL.Path == "/99.ts" {
+			return rejectedBody
+		}
+		return origin.getBody(request, elapsed+800*time.Millisecond)
+	}, func(request *http.Request, elapsed time.Duration) string {
+		return strings.ReplaceAll(origin.getBody(request, elapsed), ".ts", ".ts?slow")
+	})
+	for _, msn := range []int{98, 99, 100, 101} {
+		if _, isFound := findSegmentUpload(uploads, "clear.m3u8", msn); !isFound {
+			t.Errorf("expected an upload of segment %d of clear.m3u8, got none", msn)
+		}
+	}
+}
+
 func TestBacklogWithAnotherSectionIsRelayedWithoutAWaitAfterExpiry(t *testing.T) {
 	origin := overwritingOrigin{entryCount: 4, discontinuityMSNs: []int{102}, overwrittenMSNs: []int{102}, outageEnd: 7 * time.Second}
 	output := recordPull(t, "/a.m3u8", nil, 9*time.Second, origin.getBody)

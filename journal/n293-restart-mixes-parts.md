@@ -8,6 +8,6 @@
 
 **Fix.** No part is appended that follows a replacement of the first part, that a failed upload has superseded, or that precedes the process. A part that begins over a part duration after the last playlist waits for the next one. A replaced first file shows a restart without a discontinuity too, and a declared restart starts no tie. After `EXT-X-ENDLIST`, the parts behind a new discontinuity wait for their segment.
 
-**Cost.** The new process's first segment is published when it is complete. N297 extended the rule to byte ranges.
+**Cost.** The new process's first segment is published when it is complete. The rule does not cover byte ranges (N297).
 
 **Test.** `TestRestartMixesAndRepeatsNoParts` and `TestRestartWithoutADiscontinuityTagMixesNoParts` in `internal/ingest/hlspush`. The second ran only on virtual time.

@@ -1,4 +1,4 @@
-# N297: a restart without a discontinuity mixed byte-range parts
+# N297: a restart without a discontinuity mixes byte-range parts (open)
 
 **Found by** a fixer, which is a model, while testing the case that N280 left out. A scripted encoder showed it on real processes.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The open segment was continued by its part count. N293 fixed this only for parts that are files, because one process that uploads the finished file with a rewritten header also changes the first range.
 
-**Fix.** That process does not list the file as open afterwards. A playlist that does, after an upload with other bytes in the first range, now shows a restart. No further range of such an upload is appended to the open segment.
+**Failed attempt.** A playlist that listed the file as open, after an upload with other bytes in the first range, counted as a restart. One process with delayed playlists sends the same requests, and had every segment published twice ([N375](n375-rewritten-header-repeats-segments.md)).
 
-**Test.** `TestRestartWithoutADiscontinuityTagMixesNoByteRanges` in `internal/ingest/hlspush`.
+**Test.** `TestRestartWithoutADiscontinuityTagMixesNoByteRanges` in `internal/ingest/hlspush` is expected to fail.

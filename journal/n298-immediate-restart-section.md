@@ -7,16 +7,15 @@ A last segment that was held in a tie was lost instead, with a report, which ffm
 
 **Cause.** The segment is still unpaired, and an encoder may send its section just after its first segment. A failed upload of a section was checked only at the entry with the discontinuity.
 
-**Fix.** A first segment reserves the unused section that preceded it. If that is replaced, the segment waits until the next playlist shows a new process, and then keeps its own; otherwise it takes the replacement after three target durations.
-A segment that precedes both a replaced section and a listed discontinuity gets its predecessor's section, or is withheld if it has no predecessor. A failed upload applies to every segment until one after the discontinuity is paired.
+**Fix.** A segment that precedes both a replaced section and a listed discontinuity gets its predecessor's section, or is withheld if it has no predecessor. A failed upload applies to every segment until one after the discontinuity is paired.
 A section that follows both a failed upload and the process's only segment waits for the next playlist, which shows whether it was a retry.
 
 **Cost.** That retry delays the first segment by one segment duration.
 
-**Failed attempt.** A segment that had already found its section missing also kept "its own" at first, which was the previous process's. The model found that, and such a segment stays withheld.
+**Failed attempts.** A first segment reserved the unused section that preceded it, and kept it once the next playlist showed a new process. During that wait, the next process replaced its parts ([N371](n371-immediate-restart-loses-segment-of-parts.md)).
+A waiting segment that preceded the next process's section got the one that was used last, which could be that of an earlier process ([N368](n368-section-of-previous-process.md)). Both rules were undone.
 
-**Still open.** With further faults, such as bursts or a missed restart, a segment next to the restart can still get the other process's section: in 8 of 24,000 generated scenarios. In the tested one, the parts of a killed process are still held
-when the next section has waited its three target durations without a playlist, as the replacement of a single process would.
+**Still open.** A first segment gets a section that the next process uploads within 200 ms, and a last segment that is held in a tie is lost with a report. With further faults, such as bursts or a missed restart, another segment next to the restart can get the other process's section.
 
-**Tests.** `TestFirstSegmentKeepsItsSectionThroughAnImmediateRestart`, `TestLastSegmentKeepsItsSectionThroughAnImmediateRestart`, `TestSegmentThatOnlyTheNextProcessListsGetsNoOtherSection`, `TestSectionIsLostTogetherWithTheSegmentOfItsDiscontinuity`,
-`TestSegmentWhoseSectionIsLostGetsNoneFromAnImmediateRestart` and `TestFirstSegmentWaitsForTheRetryOfItsSection` in `internal/ingest/hlspush`. `TestWithheldPartsKeepTheirSectionThroughARestart` is expected to fail.
+**Tests.** `TestSegmentThatOnlyTheNextProcessListsGetsNoOtherSection`, `TestSectionIsLostTogetherWithTheSegmentOfItsDiscontinuity`, `TestSegmentWhoseSectionIsLostGetsNoneFromAnImmediateRestart` and `TestFirstSegmentWaitsForTheRetryOfItsSection` in `internal/ingest/hlspush`.
+`TestFirstSegmentKeepsItsSectionThroughAnImmediateRestart`, `TestLastSegmentKeepsItsSectionThroughAnImmediateRestart`, `TestImmediateRestartWithPartsLosesNoSegment` and `TestWithheldPartsKeepTheirSectionThroughARestart` are expected to fail.

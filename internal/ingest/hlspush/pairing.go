@@ -72,21 +72,6 @@ func (a *Adapter) findBody(current *history, pending *entry, now time.Time) *fil
 func (a *Adapter) pairEntry(owner *source, current *history, pending *entry, now time.Time) {
 	if body := a.findBody(current, pending, now); body != nil {
 		a.pairBody(owner, current, pending, body, now)
-	} else if pending.isSettling {
-		a.reserveSection(current, pending)
-	}
-}
-
-// reserveSection gives the process of current the unused initialization section that preceded the listing and the body of
-// pending, its first segment. chooseResourceVersion then decides which process has sent a replacement.
-func (a *Adapter) reserveSection(current *history, pending *entry) {
-	section, body := a.files.files[a.files.resolvePath(pending.initPaths)], a.files.files[a.files.resolvePath(pending.paths)]
-	if section == nil || body == nil || current.restart == nil || len(current.process.files) > 0 {
-		return
-	}
-	isOwn := section.order > current.restart.lastOrder && section.order < min(body.order, pending.listedOrder) && section.resource == nil && !section.isSuperseded()
-	if isOwn && !a.files.isUploading(section.path, section.order, math.MaxUint64) && !a.mayBeSimultaneous(current, section) {
-		current.process.useFile(section)
 	}
 }
 
@@ -99,30 +84,16 @@ func (a *Adapter) pairSupersededEntries(owner *source, now time.Time) {
 				a.pairHeldEntry(owner, closed, pending, now)
 			}
 			isWaiting := errors.Is(pending.resourceError, errReplaced) || errors.Is(pending.resourceError, errUploading)
-			if pending.state != statePending || !isWaiting || pending.awaitedKeys != nil {
+			// With numbers from the clock, the body may be the first of the new process.
+			if pending.state != statePending || !isWaiting || pending.awaitedKeys != nil || owner.hasProcessThatStartsWith(pending, closed) {
 				continue
 			}
 			body, section := pending.waitingBody, a.files.files[a.files.resolvePath(pending.initPaths)]
-			if section == nil {
-				continue
-			}
-			stored := a.files.files[body.path]
-			// With numbers from the clock, the body may be the first of the new process.
-			isUncontested := (stored == nil || stored.checksum == body.checksum) && !owner.hasProcessThatStartsWith(pending, closed)
-			if isUncontested && section.order < max(body.order, pending.listedOrder) || owner.precedesNextProcess(closed, pending, section) {
+			if stored := a.files.files[body.path]; section != nil && section.order < max(body.order, pending.listedOrder) && (stored == nil || stored.checksum == body.checksum) {
 				a.pairBody(owner, closed, pending, body, now)
 			}
 		}
 	}
-}
-
-// precedesNextProcess reports whether the body and the listing of pending, an entry of closed, arrived before section began, and a
-// later process listed its first segment most of a segment duration after them. That process has then sent only section.
-func (s *source) precedesNextProcess(closed *history, pending *entry, section *file) bool {
-	body, next := pending.waitingBody, s.getHistory()
-	arrivedAt := getLaterTime(pending.listedAt, body.completedAt)
-	return pending.resourceMissingAt.IsZero() && section.order > max(body.order, pending.listedOrder) && next.process.first.firstOrder > closed.lastOrder &&
-		next.process.first.firstListing.getArrivalTime().Sub(arrivedAt) > pending.duration*3/4
 }
 
 // hasProcessThatStartsWith reports whether a process that began after that of listing has listed the path of pending first.
@@ -151,9 +122,7 @@ func (a *Adapter) pairBody(owner *source, current *history, pending *entry, body
 		if pending.waitingBody == nil || pending.waitingBody.checksum != body.checksum {
 			pending.isReported = false // An earlier report did not concern body.
 		}
-		// The next process may reuse the name of a first segment before this wait ends. skipEntries reports it if it is lost.
-		awaitsNextProcess := errors.Is(pending.resourceError, errReplaced) && len(current.entries) == 1
-		body.needsNoReport, pending.waitingBody = body.needsNoReport || pending.isReported || awaitsNextProcess, body
+		body.needsNoReport, pending.waitingBody = body.needsNoReport || pending.isReported, body
 		return
 	}
 	if pending.partBodies == nil {
@@ -206,9 +175,6 @@ func (a *Adapter) computePairingDelay(current *history, pending *entry, body *fi
 		isSecondUpload := !body.replacedAt.IsZero() || a.files.isUploading(body.path, 0, body.order)
 		if isSecondUpload && body.order > current.lastOrder && pending.number < current.getLastNumber() {
 			return settleDelay, true // The names may have wrapped, which the next listing would show.
-		}
-		if len(current.entries) == 1 && isLateBody(pending, body) {
-			return computeListingTimeout(pending.duration), true // The next listing would show that a new process has sent it.
 		}
 		if (isEarlyBody(pending, body) || isLateBody(pending, body)) && current.irregularCount < maxIrregularCount {
 			return settleDelay, true

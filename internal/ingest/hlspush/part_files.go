@@ -118,15 +118,6 @@ func (h *history) findReplacedFirstPart(pending *entry, files *fileStore) *file 
 	return nil
 }
 
-// hasRewrittenFirstRange reports whether the appended first part of pending is a byte range, for which a later upload has other bytes.
-func (h *history) hasRewrittenFirstRange(pending *entry, files *fileStore, now time.Time) bool {
-	if len(h.appended.bodies) == 0 || pending.parts[0].length == 0 {
-		return false
-	}
-	found := files.findPart(pending.parts[0], now)
-	return found != nil && !bytes.Equal(found.data, h.appended.bodies[0])
-}
-
 // joinParts returns the file that the parts of pending make up and their bodies, or nil. timeout is how long after
 // its listing pending waits for a missing part, before it takes the upload of the whole segment.
 func (a *Adapter) joinParts(current *history, pending *entry, now time.Time) (joined *file, bodies [][]byte, timeout time.Duration) {

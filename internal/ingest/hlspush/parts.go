@@ -32,8 +32,6 @@ type openSegment struct {
 	end   time.Duration
 	// firstPath is the file of the first part. It is empty for a byte range.
 	firstPath string
-	// isRestarted is true once a listing has shown that another process has begun the segment again.
-	isRestarted bool
 	// isClosed is true once closeAbandonedSegment has appended an empty last part.
 	isClosed bool
 }
@@ -112,7 +110,7 @@ func (h *history) findOpenEntry(received *listing) *listedEntry {
 }
 
 // isOpenSegmentRestartedBy reports whether received is from a new process that has begun the partly appended segment of h again:
-// it lists that number first, after a new discontinuity, with the same first file or as open byte ranges, and the first part has other bytes.
+// it lists that number first, after a new discontinuity or with the same first file, and the first part has other bytes.
 // received has at least one entry.
 func (h *history) isOpenSegmentRestartedBy(received *listing, files *fileStore) bool {
 	listed := h.findOpenEntry(received)
@@ -124,12 +122,7 @@ func (h *history) isOpenSegmentRestartedBy(received *listing, files *fileStore) 
 		return true
 	}
 	firstPart := files.findPart(listed.parts[0], received.receivedAt)
-	if firstPart == nil || bytes.Equal(firstPart.data, h.appended.bodies[0]) {
-		return false
-	}
-	// One process may rewrite the header of a finished file, but does not list that file as open afterwards.
-	rewritesOpenFile := listed.parts[0].length > 0 && (h.appended.isRestarted || listed == received.open && firstPart.order < received.order)
-	return listed.number == received.getFirstNumber() || addsDiscontinuity || repeatsFile || rewritesOpenFile
+	return (listed.number == received.getFirstNumber() || addsDiscontinuity || repeatsFile) && firstPart != nil && !bytes.Equal(firstPart.data, h.appended.bodies[0])
 }
 
 // isRestartDeclaredBy reports whether received restarts the partly appended segment of h after a new discontinuity.
@@ -157,9 +150,6 @@ func (a *Adapter) emitOpenParts(owner *source, current *history, now time.Time) 
 	for index := len(current.appended.bodies); index < partCount && !pending.hasEncryptedParts; index++ {
 		body := a.findOwnPart(current, pending, pending.parts[index], now)
 		if body == nil || current.restart != nil && body.order < current.restart.lastOrder {
-			break
-		}
-		if pending == current.open && current.hasRewrittenFirstRange(pending, &a.files, now) {
 			break
 		}
 		isLate := body.startedAt.Sub(current.continuedAt) > max(settleDelay, pending.parts[index].duration)

@@ -316,3 +316,30 @@ func TestSegmentThatIsListedBeforeItsLastPartLosesNothing(t *testing.T) {
 		e.expect(e.formatSegments(6), "a")
 	}
 }
+
+// The playlist that lists the last part as open arrives after the second upload of its file.
+func TestRewrittenHeaderOfAFinishedFileRepeatsNoSegment(t *testing.T) {
+	e := &partEncoder{fixture: newFixture(t), label: "x", usesByteRanges: true}
+	e.put("master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\na.m3u8\n")
+	for number := range 5 {
+		path, start, end := fmt.Sprintf("s%d.m4s", number), number*partsPerSegment, (number+1)*partsPerSegment
+		upload := e.adapter.BeginUpload(path, e.now)
+		for position := start; position < end-1; position++ {
+			e.advance(partDuration)
+			e.adapter.ObserveProgress(upload, []byte(e.formatParts(start, position+1)), e.now)
+			e.putPlaylist(position)
+		}
+		e.advance(partDuration)
+		if err := e.complete(upload, e.formatParts(start, end)); err != nil {
+			t.Fatalf("upload %s: %v", path, err)
+		}
+		e.put(path, strings.Replace(e.formatParts(start, end), "x", "X", 1))
+		for _, e.closesLate = range []bool{true, false} {
+			e.putPlaylist(end - 1)
+		}
+	}
+	e.advance(time.Second)
+	if actual := strings.ToLower(e.describe("a")); actual != e.formatSegments(5) {
+		t.Errorf("expected %s, got %s", e.formatSegments(5), actual)
+	}
+}

@@ -95,8 +95,6 @@ func (a *Adapter) keepPairedBody(current *history, paired *entry, body *file) {
 	} else if earlier != nil && slices.Contains(earlier.users, current) && earlier.checksum != body.checksum {
 		current.reusesNames = true
 	}
-	if stored := a.files.files[body.path]; stored == nil || !current.isClosed || stored.order <= body.order {
-		a.files.remove(body.path)
-	}
+	a.files.remove(body.path)
 	a.files.paired.add(pairedFile{body, current.run, users, paired.isRepetition, paired.discontinuity})
 }

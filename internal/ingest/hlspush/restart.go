@@ -21,8 +21,6 @@ type comparison struct {
 	hasShrunk bool
 	// hasReplacedSection: the listing and the history have one entry each, and the section was replaced without a discontinuity.
 	hasReplacedSection bool
-	// hasDateJump: the history has one entry, and a longer listing starts with the next number but not with the next date.
-	hasDateJump bool
 	// isDistant: the numbers jump further than any reordering explains.
 	isDistant bool
 	// resumesAfterEnd: the history has EXT-X-ENDLIST and the listing does not.
@@ -69,10 +67,6 @@ func compareListing(current *history, received *listing, files *fileStore) compa
 		followsRestart:  current.run != nil && current.run.successor != nil,
 	}
 	result.followsRepeatedStart = current.hasRepeatedStart && len(received.entries) > 1 && -current.measureLead(received) > current.getLastEntry().duration*3/4
-	if previous, next := current.entries[0], received.entries[0]; len(current.entries) == 1 && len(received.entries) > 1 && next.number == previous.number+1 {
-		continued := listedEntry{programDateTime: previous.programDateTime.Add(previous.duration)}
-		result.hasDateJump = !previous.programDateTime.IsZero() && !next.discontinuity && hasTimeConflict(continued, next)
-	}
 	if only := received.entries[0]; len(received.entries) == 1 && len(current.entries) == 1 && !only.discontinuity {
 		path := files.resolvePath(only.initPaths)
 		used, stored := current.process.files[path].file, files.files[path]
@@ -143,7 +137,7 @@ func hasTimeConflict(knownEntry, listed listedEntry) bool {
 // isUnrelated reports whether the listing cannot be merged into the history.
 func (c comparison) isUnrelated() bool {
 	regressesWithoutMatch := c.regresses && c.matchCount == 0
-	startsNewSequence := c.isDisjoint && (c.hasShrunk || c.hasReplacedSection || c.hasDateJump || c.isDistant || c.resumesAfterEnd)
+	startsNewSequence := c.isDisjoint && (c.hasShrunk || c.hasReplacedSection || c.isDistant || c.resumesAfterEnd)
 	return c.hasPathConflict || regressesWithoutMatch || startsNewSequence
 }
 
@@ -192,15 +186,15 @@ func (c comparison) mayBeRestart() bool {
 	return c.regresses || c.hasConflict || c.listedCount == 1 || c.followsRestart || c.followsRepeatedStart && c.incompleteCount > 0
 }
 
-// mayPrecedeAnotherProcess reports whether h and received have one segment each, with rising numbers and nothing else
+// mayPrecedeAnotherProcess reports whether h and received have one segment each, with consecutive numbers and nothing else
 // that connects them. Either the encoder's playlist has one entry, or it has restarted and its next playlist has two.
 func (h *history) mayPrecedeAnotherProcess(received *listing) bool {
 	if len(h.entries) != 1 || len(received.entries) != 1 || h.isEnded || received.isEnded || h.open != nil {
 		return false
 	}
 	previous, next := h.entries[0], received.entries[0]
-	continuesDate := !previous.programDateTime.IsZero() && (next.programDateTime.Sub(previous.programDateTime)-h.measureInterval(previous.number, next.number)).Abs() < maxFrameDuration
-	return next.number > previous.number && !continuesDate && !next.discontinuity
+	continuesDate := !previous.programDateTime.IsZero() && (next.programDateTime.Sub(previous.programDateTime)-previous.duration).Abs() < maxFrameDuration
+	return next.number == previous.number+1 && !continuesDate && !next.discontinuity
 }
 
 // isRestartConfirmedBy reports whether received extends candidate, which may be nil: a listing of one segment after the end of h whose

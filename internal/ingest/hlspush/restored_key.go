@@ -147,8 +147,10 @@ func (p *process) isKeyLost(pending *entry, body, key *file, files *fileStore) b
 	if followsRestore && key.measureKeyPadding(body.data) == 0 {
 		pending.needsConfirmedKey = true
 	}
-	lacksUpload := key.failedReplacement.order > 0 || key.followsFailure && key.order > max(pending.listedOrder, body.order) ||
-		files.isUploading(key.path, 0, key.order) || !files.failedAt[key.path].IsZero()
+	// An upload that began before the segment supersedes every older one, which may be its own first attempt.
+	mayBeNextKey := key.order > max(pending.listedOrder, body.order)
+	lacksOlderUpload := key.followsFailure || files.isUploading(key.path, 0, key.order) || !files.failedAt[key.path].IsZero()
+	lacksUpload := key.failedReplacement.order > 0 || mayBeNextKey && lacksOlderUpload
 	if followsRestore || pending.needsConfirmedKey || lacksUpload {
 		return !key.isDecryptionConfirmed(pending.keys[0], body.data)
 	}
@@ -156,11 +158,12 @@ func (p *process) isKeyLost(pending *entry, body, key *file, files *fileStore) b
 }
 
 // mayUseMissedKey reports whether body, the segment of pending, may use a key that the publisher missed before it started:
-// key is the first upload of its path since then, and is not confirmed to decrypt body.
+// key is the first upload since then of a path that the snapshot or the first listing has, and is not confirmed to decrypt body.
 func (a *Adapter) mayUseMissedKey(current *history, pending *entry, body, key *file) bool {
 	used := current.process.files[key.path].file
 	isFirstUpload := key.knownAt.IsZero() && (used == nil || used == key || !used.knownAt.IsZero()) && !bytes.Equal(key.data, a.restored.Resources[key.path])
-	return isFirstUpload && current.restart == nil && (a.isRestored || a.sources[current.path].hasMissedStart) &&
+	isEarlierPath := a.restored.Resources[key.path] != nil || slices.ContainsFunc(current.firstListing.entries, func(listed listedEntry) bool { return listed.usesKey(key.path) })
+	return isFirstUpload && isEarlierPath && current.restart == nil && (a.isRestored || a.sources[current.path].hasMissedStart) &&
 		len(key.data) == keySize && pending.canVerifyKey(key.path, body.data) && !key.isDecryptionConfirmed(pending.keys[0], body.data)
 }
 

@@ -173,12 +173,8 @@ func (h *history) mayFollowRun(listedAt time.Time) bool {
 	return !listedAt.IsZero() && h.firstListing.getArrivalTime().Sub(listedAt) > h.entries[0].duration*3/4
 }
 
-// defersRestart reports whether s has a listing from about listedAt that may yet start a run: its successor, or a candidate
-// for which comparison.mayBeOvertaken is true.
+// defersRestart reports whether s has a listing from about listedAt that only comparison.mayBeOvertaken keeps from starting a run.
 func (s *source) defersRestart(listedAt time.Time, files *fileStore) bool {
-	if s.successor != nil && s.successor.receivedAt.Sub(listedAt).Abs() <= settleDelay {
-		return true
-	}
 	return s.candidate != nil && s.candidate.receivedAt.Sub(listedAt).Abs() <= settleDelay && compareListing(s.getHistory(), s.candidate, files).isRestart()
 }
 

@@ -28,8 +28,10 @@ type encoderScenario struct {
 	hasParts, hasDates bool
 	// bodyDelay is the time from a playlist to its media. It is negative if the media comes first.
 	bodyDelay time.Duration
-	processes []processScenario
-	faults    []uploadFault
+	// renditionDelay is the time from each upload of rendition a to the same upload of rendition b.
+	renditionDelay time.Duration
+	processes      []processScenario
+	faults         []uploadFault
 }
 
 type processScenario struct {
@@ -162,8 +164,8 @@ func (s encoderScenario) planUploads(t *testing.T, process, first int, startedAt
 		partCount, header = partsPerSegment, header+"#EXT-X-PART-INF:PART-TARGET=0.25\n"
 	}
 	interval := time.Second / time.Duration(partCount)
-	for _, rendition := range s.listRenditions() {
-		window, section, key := windows[rendition], "", ""
+	for renditionIndex, rendition := range s.listRenditions() {
+		window, section, key, firstIndex := windows[rendition], "", "", len(uploads)
 		if s.section != "" {
 			section = fmt.Sprintf("section-%d-%s", process, rendition)
 			upload := addUpload(0, "resource", rendition+".mp4", section)
@@ -219,6 +221,9 @@ func (s encoderScenario) planUploads(t *testing.T, process, first int, startedAt
 				}
 				addUpload(at+playlistDelay, "playlist", rendition+".m3u8", text+openLines).listed = window
 			}
+		}
+		for index, delay := firstIndex, time.Duration(renditionIndex)*s.renditionDelay; index < len(uploads); index++ {
+			uploads[index].begin, uploads[index].end = uploads[index].begin+delay, uploads[index].end+delay
 		}
 	}
 	addUpload(interval+playlistDelay, "multivariant", "master.m3u8", (&encoder{renditions: s.listRenditions()}).formatMultivariant())

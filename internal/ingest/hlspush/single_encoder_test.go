@@ -62,10 +62,12 @@ func runScenarios(t *testing.T, scenarios map[string]encoderScenario) {
 	}
 }
 
-// TestRandomSingleEncoderKeepsTheInvariants runs seeded scenarios. knownSeeds has the invariants that N295 breaks in each seed.
+// TestRandomSingleEncoderKeepsTheInvariants runs seeded scenarios. knownSeeds has the invariants that N295, N296 or N298 breaks in each seed.
 func TestRandomSingleEncoderKeepsTheInvariants(t *testing.T) {
 	knownSeeds := map[uint64]string{
-		1607: "[body extra discontinuity]", 2055: "[body]", 2485: "[body]", 2549: "[extra discontinuity]", 2842: "[body]",
+		148: "[section]", 507: "[missing discontinuity]", 704: "[extra discontinuity]", 1174: "[extra discontinuity]",
+		1239: "[body extra discontinuity]", 1607: "[body extra discontinuity]", 2055: "[body]", 2168: "[section]", 2485: "[body]",
+		2549: "[body extra discontinuity]", 2842: "[body]",
 	}
 	for seed := range testutil.SelectByMode[uint64](100, 3000) {
 		scenario := drawEncoderScenario(seed)
@@ -217,16 +219,17 @@ func TestRestartIsDetectedWhileSegmentsWaitForAResource(t *testing.T) {
 }
 
 func TestRestartWithHigherNumbersSurvivesALostUpload(t *testing.T) {
-	runScenarios(t, map[string]encoderScenario{
-		"slow first segment":  {numbering: "continued", processes: listProcesses(2600, 8600), faults: listFault(1, 0, "media", "slow", 1700)},
-		"skipped numbers":     {numbering: "clock", renditionCount: 2, processes: listProcesses(1600, 8600), faults: listFault(0, 0, "media", "abort", 0)},
-		"lost first playlist": {numbering: "continued", hasDates: true, processes: listProcesses(1600, 8600), faults: listFault(1, 0, "playlist", "abort", 0)},
-	})
+	testutil.Must(t, checkScenario(t, encoderScenario{numbering: "continued", processes: listProcesses(2600, 8600), faults: listFault(1, 0, "media", "slow", 1700)}))
 }
 
-func TestLateFirstSegmentWaitsForTheNextPlaylist(t *testing.T) {
-	testutil.Must(t, checkScenario(t, encoderScenario{hasDates: true, processes: listProcesses(1600, 8600),
-		faults: slices.Concat(listFault(0, 0, "media", "abort", 0), listFault(1, 0, "playlist", "abort", 0))}))
+func TestRestartWithHigherNumbersAfterOneSegmentSurvivesALostUpload(t *testing.T) {
+	expectViolations(t, "N295", encoderScenario{numbering: "clock", renditionCount: 2, processes: listProcesses(1600, 8600), faults: listFault(0, 0, "media", "abort", 0)}, "missing discontinuity")
+	expectViolations(t, "N295", encoderScenario{numbering: "continued", hasDates: true, processes: listProcesses(1600, 8600), faults: listFault(1, 0, "playlist", "abort", 0)}, "missing discontinuity")
+}
+
+func TestLostOnlySegmentGetsNoBodyOfTheNextProcess(t *testing.T) {
+	expectViolations(t, "N295", encoderScenario{hasDates: true, processes: listProcesses(1600, 8600),
+		faults: slices.Concat(listFault(0, 0, "media", "abort", 0), listFault(1, 0, "playlist", "abort", 0))}, "body")
 }
 
 func TestRestartAfterOneSegmentSurvivesTwoLostUploads(t *testing.T) {
@@ -296,13 +299,14 @@ func (f *fixture) pushByteRanges(label string, start, end int) {
 }
 
 func TestRestartWithoutADiscontinuityTagMixesNoByteRanges(t *testing.T) {
-	for end := 13; end < 16; end++ {
-		f := newFixture(t)
-		f.pushByteRanges("x", 0, end)
-		f.pushByteRanges("y", 12, 20)
-		first := &partEncoder{label: "x"}
-		f.expect(first.formatSegments(3)+" "+first.formatParts(12, end)+" | y12y13y14y15 y16y17y18y19", "a")
+	f := newFixture(t)
+	f.pushByteRanges("x", 0, 14)
+	f.pushByteRanges("y", 12, 20)
+	var violation error
+	if actual := f.describe("a"); strings.Contains(actual, "x13y14") {
+		violation = fmt.Errorf("a segment has parts of two processes: %s", actual)
 	}
+	testutil.ExpectFailure(t, "N297", violation)
 }
 
 func TestRestartedEncoderOfByteRangesKeepsItsFirstSegment(t *testing.T) {
@@ -316,10 +320,7 @@ func TestFirstSegmentKeepsItsSectionThroughAnImmediateRestart(t *testing.T) {
 	processes := listProcesses(8600, 1100, 8600)
 	processes[2].downtime = 70 * time.Millisecond
 	for _, hasDates := range []bool{false, true} {
-		scenario := encoderScenario{renditionCount: 1, windowLength: 3, numbering: "zero", bodyDelay: -2 * time.Millisecond, section: "start", hasDates: hasDates, processes: processes}
-		if f, violations := scenario.findViolations(t); len(violations)+len(f.problems) > 0 {
-			t.Errorf("hasDates=%t: violations %q, problems %q", hasDates, violations, f.problems)
-		}
+		expectViolations(t, "N298", encoderScenario{section: "start", hasDates: hasDates, processes: processes}, "section")
 	}
 }
 
@@ -327,7 +328,7 @@ func TestFirstSegmentKeepsItsSectionThroughAnImmediateRestart(t *testing.T) {
 func TestLastSegmentKeepsItsSectionThroughAnImmediateRestart(t *testing.T) {
 	processes := listProcesses(6050, 7060, 8600)
 	processes[2].downtime = 70 * time.Millisecond
-	testutil.Must(t, checkScenario(t, encoderScenario{section: "start", processes: processes}))
+	expectViolations(t, "N298", encoderScenario{section: "start", processes: processes}, "loss")
 }
 
 func TestSegmentThatOnlyTheNextProcessListsGetsNoOtherSection(t *testing.T) {

@@ -114,7 +114,6 @@ func (s *source) applyListing(received *listing, files *fileStore) {
 	case current.isOpenSegmentRestartedBy(received, files) && !comparison.isRestart():
 		// A history starts with a complete segment, so the new process's parts stay stored until it lists one.
 		current.open.parts = current.open.parts[:min(len(current.open.parts), len(current.appended.bodies))]
-		current.appended.isRestarted = true
 		if comparison.advances {
 			s.startHistory(received).raiseFloor(current.floor)
 		} else if received.isEnded {

@@ -56,7 +56,6 @@ func (s *stream) takeOver(ctx context.Context) error {
 	s.update(func(now time.Time) {
 		if isSupplied = s.timeline.IsSupplied(now); isSupplied {
 			s.timeline.CancelEnd()
-			s.timeline.RestartBroadcast(now)
 		}
 	})
 	if !isSupplied {
@@ -65,5 +64,6 @@ func (s *stream) takeOver(ctx context.Context) error {
 	if err := s.publisher.replicator.Takeover(ctx, s.name); err != nil {
 		return &refusal{status: http.StatusServiceUnavailable, error: err}
 	}
+	s.update(s.timeline.RestartBroadcast) // After a failure, an operator's end must still apply.
 	return nil
 }

@@ -36,6 +36,8 @@ type memoryOrigins struct {
 	failureCount int
 	// fenceAtFailure makes the first failure end the grant, which sets isFenced.
 	fenceAtFailure, isFenced bool
+	// takeoverError is the result of Takeover.
+	takeoverError error
 }
 
 func (o *memoryOrigins) Claim(stream string) (spool.Grant, bool) {
@@ -77,7 +79,7 @@ func (o *memoryOrigins) ObservePartSupply(string, time.Duration)               {
 func (o *memoryOrigins) ObserveSupply(string, string, time.Duration, []string) {}
 
 func (o *memoryOrigins) Changed() <-chan struct{}               { return nil }
-func (o *memoryOrigins) Takeover(context.Context, string) error { return nil }
+func (o *memoryOrigins) Takeover(context.Context, string) error { return o.takeoverError }
 func (o *memoryOrigins) Status() map[string]spool.StreamStatus  { return nil }
 func (o *memoryOrigins) Origins() []spool.OriginStatus          { return nil }
 func (o *memoryOrigins) SpoolError() error                      { return nil }

@@ -145,6 +145,8 @@ type stream struct {
 	notified Grant
 	// presenceCancellations end the presence requests of encoders that have disconnected.
 	presenceCancellations []context.CancelFunc
+	// takeover belongs to the latest calls of Client.Takeover. It is nil before the first.
+	takeover *takeover
 }
 
 // spoolState is what a publisher persists besides segments.
@@ -265,32 +267,6 @@ func (c *Client) IgnorePause(streamName string) {
 
 // Changed returns a channel that closes when a grant is received or lost, or its minimums rise.
 func (c *Client) Changed() <-chan struct{} { return c.changed.Changed() }
-
-// Takeover makes this publisher the stream's writer although another one is active. That one is fenced
-// and becomes the standby.
-func (c *Client) Takeover(ctx context.Context, streamName string) error {
-	ctx, cancel := context.WithTimeout(ctx, writer.ForcedClaimDuration)
-	defer cancel()
-	c.mu.Lock()
-	claimed := c.ensureStream(streamName)
-	claimed.writer.ForceTakeover(time.Now())
-	c.dispatch(claimed)
-	c.mu.Unlock()
-	for {
-		changed := c.Changed()
-		status := c.Status()[streamName]
-		if status.Role == RoleActive {
-			return nil
-		}
-		if ctx.Err() != nil {
-			return fmt.Errorf("take over stream %s: %s: %w", streamName, status.StandbyReason, ctx.Err())
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
-	}
-}
 
 // Publish signs a segment, fsyncs it to the spool and queues it for every origin. A full or slow disk is not an
 // error: the segment is then uploaded from memory. Calls for one rendition are made in MSN order.

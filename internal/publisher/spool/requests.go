@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"os"
 	"slices"
@@ -44,7 +45,8 @@ func (c *Client) dispatch(s *stream) {
 	}
 	for _, origin := range c.origins {
 		if claim, isDue := s.writer.StartClaim(origin.Name, now); isDue {
-			c.group.Go(func() { c.sendClaim(s, origin, claim) })
+			requested := s.takeover
+			c.group.Go(func() { c.sendClaim(s, origin, claim, requested) })
 		}
 	}
 	for _, request := range s.writer.StartClosures(now) {
@@ -101,9 +103,16 @@ func (c *Client) runTimers() {
 	}
 }
 
-func (c *Client) sendClaim(s *stream, origin *originLink, claim replication.Claim) {
+// sendClaim uses requested only if claim.IsForced.
+func (c *Client) sendClaim(s *stream, origin *originLink, claim replication.Claim, requested *takeover) {
 	ctx, cancel := newClaimContext(origin.ctx)
 	defer cancel()
+	if claim.IsForced {
+		// An origin that has begun to answer may have fenced the previous writer, so its answer is still needed.
+		stop := context.AfterFunc(requested.ctx, cancel)
+		defer stop()
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotFirstResponseByte: func() { stop() }})
+	}
 	response := new(replication.ClaimResponse)
 	if err := origin.PostJSON(ctx, protocol.ClaimPath+url.PathEscape(s.name), claim, response); err != nil {
 		c.options.Logger.Debug("claim failed", "stream", s.name, "origin", origin.Name, "error", err)

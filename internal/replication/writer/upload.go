@@ -71,6 +71,11 @@ func (w *Writer) ObserveAnswer(originName string, now time.Time) {
 	w.getOrigin(originName).answeredAt = now
 }
 
+// HasAnswerAfter reports whether any origin's last ObserveAnswer was after since.
+func (w *Writer) HasAnswerAfter(since time.Time) bool {
+	return slices.ContainsFunc(w.origins, func(origin *originView) bool { return origin.answeredAt.After(since) })
+}
+
 // markOverdueOrigins sets isOverdue. Such an origin gets only what another has stored, so that the other can replace
 // the writer without its consent.
 func (w *Writer) markOverdueOrigins(now time.Time) {

@@ -194,6 +194,9 @@ func (w *Writer) ForceTakeover(now time.Time) {
 	}
 }
 
+// CancelTakeover withdraws ForceTakeover. The owner aborts the forced claims in flight.
+func (w *Writer) CancelTakeover() { w.forcedUntil = time.Time{} }
+
 // IsActive reports whether the writer holds the highest epoch that it knows.
 func (w *Writer) IsActive() bool { return w.isGranted && !w.isFenced() }
 

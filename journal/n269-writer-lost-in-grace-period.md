@@ -25,3 +25,4 @@ The end is also unknown if the writer is lost before its next report, which take
 **Tests.** `TestStandbyThatReplacesTheWriterPublishesTheirCommonEnd`, `TestStandbyWithoutBacklogClaimsTheEndOfALostWriter` and `TestStandbyWhoseEncoderEndedFirstClaimsTheEndOfALostWriter` in `internal/publisher/sequencer`;
 `TestStreamIsReportedAsEndingDuringItsGracePeriod` in `internal/publisher`; `TestReportedEndLastsUntilTheWriterWithdrawsItOrDelivers` in `internal/replication/replica`;
 `TestStandbyLearnsWhetherTheStreamIsOpenAndItsWriterLost` and `TestStandbyLearnsTheEndThatALostWriterHasReported` in `internal/origin`.
+`TestStandbyThatRestartsAfterItsGracePeriodClaimsTheEndOfALostWriter` in `internal/publisher/sequencer` is an expected failure: the snapshot omits that the standby still waits for the writer's end.

@@ -14,3 +14,4 @@ and for a segment of its window or beyond it. The reproduction then had no 404.
 **Limits.** An origin that hears a publisher, but not its peer, takes the peer for failed. So does one that has not reached its peer since its start. Both answer 404 for a stream that only the other side of a split network has.
 
 **Tests.** `TestOriginIsCutOffUntilItHearsItsPeerAgain` in `internal/replication/replica`; `TestOriginThatIsCutOffAnswers503ForWhatOthersMayList` in `internal/delivery`.
+`TestOriginBesideAPublisherDoesNotDenyAStreamOfTheOtherSideOfASplit` in `internal/replication/replica` is an expected failure for the first limit.

@@ -17,3 +17,4 @@ With real processes, the writer was fenced in 3 of 5 trials without the fix, and
 **Cost.** A consent in those 2 s takes 25 ms longer. A request that was delayed by a failed link between the origins [still succeeds](lease.md), also if a pause followed.
 
 **Test.** `TestResumedOriginAdoptsAClaimOnlyIfItsPeerStillWaits` in `internal/origin`. The origins of `test/simulation` follow the same rule.
+`TestReconnectedOriginIgnoresACancelledRequestForConsent` in `internal/origin` is an expected failure for the failed link.

@@ -1,8 +1,12 @@
 package replica
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/replication/replicationtest"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 func TestOriginIsCutOffUntilItHearsItsPeerAgain(t *testing.T) {
@@ -33,4 +37,24 @@ func TestOriginIsCutOffUntilItHearsItsPeerAgain(t *testing.T) {
 			t.Errorf("%s: expected IsCutOff %t, got %t", step.name, step.expected, actual)
 		}
 	}
+}
+
+// An origin answers 404 for a stream that its cache lacks, unless IsCutOff is true.
+func TestOriginBesideAPublisherDoesNotDenyAStreamOfTheOtherSideOfASplit(t *testing.T) {
+	near, far := newTestReplica(0, nil), newTestReplica(0, nil)
+	near.ObservePeerUpdate("far", nil, true, near.now)
+	for range 15 {
+		near.advanceTime(time.Second)
+		near.ObservePublisher(epochA.Publisher, nil, nil, near.now)
+	}
+	far.uploadSegment(replicationtest.SealSegment(epochB, 100))
+	far.advanceTime(time.Second)
+	if listed := far.options.Cache.Rendition("final", "720p"); listed == nil || listed.Window() == nil {
+		t.Fatal("expected the far origin to list the stream final")
+	}
+	var violation error
+	if near.options.Cache.Stream("final") == nil && !near.IsCutOff(near.now) {
+		violation = errors.New("the near origin lacks the stream final, which the far one lists, and IsCutOff is false")
+	}
+	testutil.ExpectFailure(t, "N334", violation)
 }

@@ -155,6 +155,25 @@ func TestSampleKeyThatChangesAtADiscontinuityLosesNoSegment(t *testing.T) {
 	}
 }
 
+// A record embeds no key for its section unless that key's method is AES-128.
+func TestResumedPullKeepsABacklogWhoseSampleKeyPrecedesItsSection(t *testing.T) {
+	origin := overwritingOrigin{hasKey: true, entryCount: 10, discontinuityMSNs: []int{103, 105}}
+	getBody := func(request *http.Request, elapsed time.Duration) string {
+		return strings.Replace(origin.replaceKeyTag(sampleKeyTag)(request, elapsed), "#EXTINF", "#EXT-X-MAP:URI=\"0.ts\"\n#EXTINF", 1)
+	}
+	published := &segment.Record{Source: segment.Source{Number: 100}}
+	for _, upload := range pullOnVirtualTime(t, "/a.m3u8", 1500*time.Millisecond, getBody) {
+		if resource := (&segment.Resource{Path: upload.path, Data: []byte(upload.body)}); strings.Contains(upload.path, "/map-") {
+			published.Init = resource
+		} else if strings.Contains(upload.path, "/key-") {
+			published.Keys = []segment.Key{{Resource: resource}}
+		}
+	}
+	origin.verifyPull(t, recordPull(t, "/a.m3u8", map[string]*segment.Record{"a.m3u8": published}, 2*time.Second, func(request *http.Request, elapsed time.Duration) string {
+		return getBody(request, 7*time.Second+elapsed)
+	}), "100 101 102 103 104 105 106", false)
+}
+
 func TestSampleKeyChangeIsReportedIfThePlaylistStops(t *testing.T) {
 	origin := overwritingOrigin{hasKey: true, entryCount: 10, overwrittenMSNs: []int{104}}
 	origin.verifyPull(t, recordPull(t, "/a.m3u8", nil, 8*time.Second, func(request *http.Request, elapsed time.Duration) string {

@@ -5,7 +5,7 @@
 **Symptom.** The encoder reconnected twice, 8 s apart. Default Shaka Player at `/cdn/` with `player=script` stayed frozen for about 20 s after the stream had resumed, in 11 of 11 runs. From an edge it froze for 2.5 s.
 
 **Cause.** `/cdn/` answered a withdrawn preload hint with 204, as an edge does for a script, but served the standard playlist. That lacks the withdrawn hint, the [numbered maps](n143-shaka-freezes-after-outage.md)
-and the short window with which the player returns to the live edge.
+and the short window with which the player returns to the live edge. Why the player loses its position in a whole window was not traced. It is probably [N372](n372-shaka-freezes-after-a-second-outage.md).
 
 **Fix.** `player=script` selects the same playlist with parts that an edge gives a script, without compression. The wait for a part after a withdrawn hint follows that parameter too, instead of a header field of the cache's request.
 The tester's scenario then froze for 1.8 and 2.7 s through Varnish, 3.0 s through nginx, and 2.7 s from the edge.

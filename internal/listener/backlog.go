@@ -13,7 +13,7 @@ const (
 	minQueueDelay = 10 * time.Millisecond
 	// minPauseDelay is the wait that shows a pause of the process, and so a new backlog. A busy machine stays below it.
 	minPauseDelay = 500 * time.Millisecond
-	// minIdleDuration is the wait for a client's next bytes which shows that it has sent its whole backlog. It is shorter than a part.
+	// minIdleDuration is the shortest wait for a client's next bytes that counts as idle time. It is shorter than a part.
 	minIdleDuration = 50 * time.Millisecond
 	// backlogResponseTimeout bounds the wait for one connection of the backlog, and backlogTimeout that for all.
 	backlogResponseTimeout = 50 * time.Millisecond
@@ -67,18 +67,22 @@ type queuedConn struct {
 	delay        time.Duration
 	answered     chan struct{}
 	markAnswered func()
-	// hasRequest is true from the first GetQueueDelay, and hasCaughtUp once the client has been idle after that.
-	hasRequest, hasCaughtUp atomic.Bool
+	// hasRequest is true from the first GetQueueDelay, and idleNanoseconds sums the client's idle time after that.
+	hasRequest      atomic.Bool
+	idleNanoseconds atomic.Int64
 }
 
 func (c *queuedConn) Read(buffer []byte) (int, error) {
 	startedAt := time.Now()
 	byteCount, err := c.Conn.Read(buffer)
-	if byteCount > 0 && c.hasRequest.Load() && time.Since(startedAt) >= minIdleDuration {
-		c.hasCaughtUp.Store(true)
+	if elapsed := time.Since(startedAt); byteCount > 0 && c.hasRequest.Load() && elapsed >= minIdleDuration {
+		c.idleNanoseconds.Add(int64(elapsed))
 	}
 	return byteCount, err
 }
+
+// hasCaughtUp reports whether the client has been idle for as long as it had waited. One wait may be only a round trip within its backlog.
+func (c *queuedConn) hasCaughtUp() bool { return time.Duration(c.idleNanoseconds.Load()) >= c.delay }
 
 func (c *queuedConn) Write(data []byte) (int, error) {
 	c.markAnswered()
@@ -91,10 +95,10 @@ func (c *queuedConn) Close() error {
 }
 
 // GetQueueDelay returns how long the connection of the request with ctx waited in the backlog of OrderBacklog. It returns 0
-// for other connections, after backlogTimeout, and for the later requests of a connection once its client has been idle.
+// for other connections, after backlogTimeout, and for the later requests of a connection once its client has been idle for that long.
 func GetQueueDelay(ctx context.Context) time.Duration {
 	if c := unwrapConn(GetConnection(ctx)); c != nil {
-		if queued, isQueued := c.Conn.(*queuedConn); isQueued && time.Now().Before(queued.deadline) && !queued.hasCaughtUp.Load() {
+		if queued, isQueued := c.Conn.(*queuedConn); isQueued && time.Now().Before(queued.deadline) && !queued.hasCaughtUp() {
 			queued.hasRequest.Store(true)
 			return queued.delay
 		}

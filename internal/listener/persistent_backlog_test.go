@@ -1,6 +1,7 @@
 package listener
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"testing"
@@ -12,7 +13,7 @@ import (
 
 func TestPersistentConnectionLeavesTheBacklogOnceItIsIdle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const delay, partDuration = 15 * time.Second, 100 * time.Millisecond
+		const delay, partDuration = 20 * time.Millisecond, 100 * time.Millisecond
 		client, server := net.Pipe()
 		defer client.Close()
 		queued := &queuedConn{Conn: server, deadline: time.Now().Add(backlogTimeout), delay: delay}
@@ -39,4 +40,37 @@ func TestPersistentConnectionLeavesTheBacklogOnceItIsIdle(t *testing.T) {
 			testutil.Must(t, queued.SetReadDeadline(time.Time{}))
 		}
 	})
+}
+
+// measureDelayAfterRequests returns the queue delay of a connection that waited for delay, after requestCount requests at interval.
+func measureDelayAfterRequests(t *testing.T, delay, interval time.Duration, requestCount int) (remainingDelay time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		client, server := net.Pipe()
+		defer client.Close()
+		queued := &queuedConn{Conn: server, deadline: time.Now().Add(backlogTimeout), delay: delay}
+		ctx := AttachConnection(t.Context(), &Conn{Conn: queued})
+		for range requestCount {
+			time.AfterFunc(interval, func() { io.WriteString(client, "x") })
+			_, err := queued.Read(make([]byte, 1))
+			testutil.Must(t, err)
+			remainingDelay = GetQueueDelay(ctx)
+		}
+	})
+	return remainingDelay
+}
+
+func TestRoundTripsOfADistantEncoderDoNotEndItsBacklog(t *testing.T) {
+	const delay, roundTrip = 10 * time.Second, 70 * time.Millisecond
+	if actual := measureDelayAfterRequests(t, delay, roundTrip, 20); actual != delay {
+		t.Errorf("expected a queue delay of %s, got %s", delay, actual)
+	}
+}
+
+func TestLivePartsAfterALongOutageLeaveTheBacklog(t *testing.T) {
+	const delay, partDuration = 15 * time.Second, 100 * time.Millisecond
+	var violation error
+	if actual := measureDelayAfterRequests(t, delay, partDuration, 20); actual != 0 {
+		violation = fmt.Errorf("expected no queue delay after 2 s of live parts, got %s", actual)
+	}
+	testutil.ExpectFailure(t, "N338", violation)
 }

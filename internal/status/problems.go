@@ -124,8 +124,8 @@ func (n Node) listConditions(expectedDigest, commonGenerations, commonVersion st
 	}
 	check(len(n.RevocationHolders) > 0, HealthCritical, "lacks revocations that only edges have: "+formatNames(n.RevocationHolders))
 	check(n.IsDuplicated, HealthCritical, "several processes run under this name")
-	check(len(n.MissingAddresses) > 0, HealthCritical, "lacks its floating address "+strings.Join(n.MissingAddresses, ", "))
-	check(len(n.NeighborAddresses) > 0, HealthCritical, "holds its neighbor's floating address "+strings.Join(n.NeighborAddresses, ", "))
+	check(len(n.MissingAddresses) > 0 && isEnabled, HealthCritical, "lacks its floating address "+strings.Join(n.MissingAddresses, ", "))
+	check(len(n.NeighborAddresses) > 0 && !n.hasDisabledNeighbor, HealthCritical, "holds its neighbor's floating address "+strings.Join(n.NeighborAddresses, ", "))
 	check(n.Draining, HealthWarning, "draining")
 	check(n.NotReady != "" && !n.Draining, HealthCritical, "not ready: "+n.NotReady)
 	check(n.DelayMilliseconds != nil && *n.DelayMilliseconds > maxDelayMilliseconds, HealthWarning, "segments arrive more than 1 s after their upload, or the clock is off")

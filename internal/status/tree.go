@@ -52,6 +52,7 @@ type Node struct {
 	// Reporting is false if no report arrived, in which case Report is nil.
 	Reporting bool `json:"reporting"`
 	*Report
+	hasDisabledNeighbor bool
 }
 
 // Tier sums the reports of one tier.
@@ -79,6 +80,10 @@ func BuildTree(cluster *config.Cluster, rankings map[string][]string, reports ma
 		node.Reporting = node.Report != nil
 		if entry.Disabled {
 			node.Health = HealthDisabled
+		}
+		if entry.Neighbor != "" {
+			neighbor, _ := cluster.FindNeighbor(entry)
+			node.hasDisabledNeighbor = neighbor.Disabled
 		}
 		if parents := rankings[entry.Name]; len(parents) > 0 {
 			node.PreferredParent = parents[0]

@@ -147,6 +147,7 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [simulation](simulation.md) | Drive the policies from a seeded event queue | 60,000 schedules pass; it found a deposed healthy writer |
 | [endurance](endurance.md) | Compare quarters' medians, on processes that are never restarted | Flat through an hour with 120 faults; the latest hour passed with polling viewers and every stall asserted |
 | [test-reliability](test-reliability.md) | An expired connection gets one more turn; simulated viewers are tested on a virtual clock | 0 of 40 runs fail on busy cores instead of 3 of 10 |
+| [test-reliability-players](test-reliability-players.md) | Force the worst phase of each fault instead of waiting for it | One defect of Chromium, and one wrong check |
 | [load-generator](load-generator.md) | An own client that compares with one shared copy | About 126 µs per viewer-second instead of 570 |
 | [viewer-model](viewer-model.md) | Simulated viewers behave as hls.js does | Exposed a rule that had worked only for the load generator |
 | [viewer-timeouts](viewer-timeouts.md) | Simulated viewers wait 10 s, as default players do | The servers must close a silent connection; a hung zone costs 0.5 s instead of 2.2 |
@@ -438,7 +439,7 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [N266: an encoder's burst revived its killed predecessor](n266-burst-revives-killed-encoder.md)
 - [N267: a restarted encoder's first burst lost a segment](n267-first-burst-loses-a-segment.md)
 - [N268: a takeover omitted the last segment of a trailing rendition](n268-takeover-omits-trailing-audio.md)
-- [N269: a stream never ends if its writer is lost during the grace period](n269-writer-lost-in-grace-period.md)
+- [N269: a stream never ended if its writer was lost during the grace period](n269-writer-lost-in-grace-period.md)
 - [N270: an edge whose link had collapsed kept its last nine viewers](n270-slow-edge-keeps-its-last-viewers.md)
 - [N271: a restart after one segment gets no discontinuity if the new encoder pauses](n271-restart-after-one-segment.md)
 - [N272: a lagging origin jumped over segments that its peer held](n272-lagging-origin-jumps.md)
@@ -464,10 +465,10 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [N292: with wrapping names, an entry got the body of another cycle](n292-wrapping-names.md)
 - [N293: a restart within a segment still mixed or repeated parts](n293-restart-mixes-parts.md)
 - [N294: a restart after one segment was missed if its first upload was lost or slow](n294-dated-restart-lost-upload.md)
-- [N295: a restart after a short run is missed if an upload is lost (open)](n295-short-run-lost-upload.md)
-- [N296: an upload that is delayed until its name is reused can be misplaced (open)](n296-delay-of-a-name-cycle.md)
+- [N295: a restart after a short run was missed if an upload was lost (partly open)](n295-short-run-lost-upload.md)
+- [N296: an upload that was delayed until its name was reused could be misplaced (partly open)](n296-delay-of-a-name-cycle.md)
 - [N297: a restart without a discontinuity mixes byte-range parts (open)](n297-byte-range-restart.md)
-- [N298: an unpaired segment gets the section of an immediate restart (open)](n298-immediate-restart-section.md)
+- [N298: an unpaired segment got the section of an immediate restart (partly open)](n298-immediate-restart-section.md)
 - [N299: a restart made a replaced origin ready although it could not reach the other](n299-restart-makes-replaced-origin-ready.md)
 - [N300: a pulling publisher that restarted after the broadcast reopened the stream](n300-pull-restart-revives-ended-stream.md)
 - [N301: the next broadcast waited for a standby that had claimed the ended stream](n301-next-broadcast-waits-for-idle-standby.md)
@@ -494,14 +495,61 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [N322: the segrelay player froze when a pushed variant lost its audio](n322-player-froze-when-pushed-audio-ended.md)
 - [N323: an SRT caller with unsupported options was rejected without a report](n323-srt-handshake-rejected-without-report.md)
 - [N324: a gap in the only audio rendition stops three players](n324-gap-in-the-only-audio.md)
-- [N325: streams that start together at the origins' limit are discarded without a report](n325-streams-race-for-the-last-slot.md)
+- [N325: streams that started together at the origins' limit were discarded without a report](n325-streams-race-for-the-last-slot.md)
 - [N326: an RTMP connection from before `stream end` resumed the stream](n326-probing-connection-resumes-an-ended-stream.md)
 - [N327: a restart of the publisher lost a rotated key, and its segments got the next one](n327-rotated-key-lost-in-restart.md)
 - [N328: a pull never fetched a key again that rotates under one name](n328-pull-keeps-rotated-key.md)
-- [N329: the previous broadcast's writer reports a loss when it joins the next as the standby](n329-previous-writer-reports-false-losses.md)
+- [N329: the previous broadcast's writer reported a loss when it joined the next as the standby](n329-previous-writer-reports-false-losses.md)
 - [N330: a cache's delta update skipped entries that the player never had](n330-shared-delta-skips-unseen-entries.md)
 - [N331: a resumed pull missed a key that rotated under one name while the publisher was down](n331-resumed-pull-misses-rotated-key.md)
 - [N332: a pull waited for a key that it already had](n332-pull-waits-for-key-that-it-holds.md)
+- [N333: Chromium's native player ends if its connection is reset early in a segment](n333-chromium-ends-at-a-reset-in-a-segment.md)
+- [N334: an origin that was cut off answered 404 for what other nodes listed](n334-cut-off-origin-answers-404.md)
+- [N335: behind a cache, Shaka Player with parts stayed frozen after a second encoder outage](n335-shaka-freezes-behind-a-cache.md)
+- [N336: an edge that had just opened its port answered 404 for saved segments](n336-starting-edge-answers-404.md)
+- [N337: a restarted encoder of byte-range parts lost its first segment](n337-first-byte-range-segment-lost.md)
+- [N338: a persistent connection that had waited in the accept queue held a stream for 5 s](n338-persistent-connection-stays-in-the-backlog.md)
+- [N339: a draining edge sent nobody to the CDN](n339-drain-ignores-the-cdn.md)
+- [N340: an old request for consent fenced a healthy writer when a hung origin resumed](n340-stale-consent-fences-writer.md)
+- [N341: the documented upgrade of two neighbors closed both floating addresses](n341-upgrade-of-neighbors.md)
+- [N342: `status` missed a publisher that had not been upgraded](n342-status-misses-old-publisher.md)
+- [N343: `status` confused two credential generations with one number](n343-two-generations-with-one-number.md)
+- [N344: hls.js with parts froze when it was sent to the CDN](n344-playlist-start-moves-back-at-the-cdn.md)
+- [N345: an origin whose link has twice the stream's rate never catches up (open)](n345-lagging-origin-never-catches-up.md)
+- [N346: replacing an edge's machine split its pair of neighbors without a report](n346-replaced-machine-splits-neighbors.md)
+- [N347: without a backup pathway, default hls.js ends when the variants of a ladder stop in turn](n347-hlsjs-ends-at-a-second-stopped-variant.md)
+- [N348: mpv freezes when multiplexed AAC changes from stereo to 5.1](n348-mpv-freezes-at-a-new-channel-count.md)
+- [N349: with an SRT latency above about 5 s, a clean stop lost the last seconds](n349-long-srt-latency-loses-the-end.md)
+- [N350: a relay that began to follow during a takeover with a skip omitted the standby's backlog](n350-new-follower-omits-backlog.md)
+- [N351: a pull's discarded start gave the renditions different discontinuity sequence numbers](n351-discarded-start-splits-discontinuity-sequences.md)
+- [N352: a late fMP4 rendition stalled a running pull](n352-late-fmp4-rendition-stalls-running-stream.md)
+- [N353: a pull omitted a backlog whose section was never overwritten](n353-backlog-with-unchanged-section-is-omitted.md)
+- [N354: a pull's wait after an outage turned one variant into gaps](n354-wait-after-expiry-turns-a-variant-into-gaps.md)
+- [N355: a SAMPLE-AES key that changed at a discontinuity lost segments whose key was known](n355-sample-key-change-at-a-discontinuity.md)
+- [N356: origins that cannot reach each other each count only their own subtree (open)](n356-separated-origins-count-half.md)
+- [N357: the sample caches forwarded every CORS preflight request](n357-caches-forward-preflights.md)
+- [N358: after a broadcast that ran faster than real time, the next one's dates were ahead of the clock](n358-fast-rehearsal-shifts-next-broadcast.md)
+- [N359: `stream takeover` reported success on a publisher that reached no origin](n359-takeover-succeeds-without-an-origin.md)
+- [N360: after a restart of the publisher, every rotation of a wrapped key stalled the stream](n360-wrapped-key-waits-at-every-rotation.md)
+- [N361: a successful retry of a wrapped key stopped the stream](n361-retried-wrapped-key-stops-stream.md)
+- [N362: a failed `stream takeover` applied when the link healed](n362-failed-takeover-applies-later.md)
+- [N363: ffmpeg and mpv skip a segment when their stopped variant returns](n363-ffmpeg-skips-when-its-variant-returns.md)
+- [N364: default Shaka Player freezes when two variants stop in turn](n364-shaka-freezes-at-a-second-stopped-variant.md)
+- [N365: with separate audio, default video.js freezes when its variant stops](n365-videojs-freezes-when-its-variant-stops.md)
+- [N366: an outage of the key server lost all but the last four withheld segments](n366-key-outage-drops-withheld-segments.md)
+- [N367: a restarted encoder's first two segments were published in reverse order](n367-first-segments-in-reverse-order.md)
+- [N368: a segment got the initialization section of the previous process](n368-section-of-previous-process.md)
+- [N369: a backlog after a short run gave each rendition four gaps](n369-backlog-after-short-run-causes-gaps.md)
+- [N370: an overlapping restart that ended with `EXT-X-ENDLIST` gave gaps](n370-overlapping-restart-with-endlist-causes-gaps.md)
+- [N371: an immediate restart lost a segment of parts](n371-immediate-restart-loses-segment-of-parts.md)
+- [N372: default Shaka Player with whole segments freezes after a second encoder outage](n372-shaka-freezes-after-a-second-outage.md)
+- [N374: a rejected upload at the start of a pull discarded another rendition's first segments](n374-rejected-upload-discards-another-rendition.md)
+- [N375: a rewritten header had every segment published twice](n375-rewritten-header-repeats-segments.md)
+- [N376: a segment that waits for its section can get a second encoder's key (open)](n376-waiting-segment-gets-second-encoders-key.md)
+- [N377: a second encoder of one shared variant can give another variant gaps (open)](n377-second-encoder-causes-gaps-in-unshared-variant.md)
+- [N378: `status --check` failed for good after an edge with a neighbor was disabled and stopped](n378-disabled-neighbor-fails-status.md)
+- [N379: a constant SAMPLE-AES key before `EXT-X-MAP` lost a resumed pull's backlog](n379-sample-key-before-map-loses-backlog.md)
+- [N380: a takeover replayed an outage if the encoder's persistent connection had a round trip of over 50 ms](n380-round-trip-ends-the-backlog.md)
 - [K1: one MSN named two segments when every holder was unreachable](k1-msn-used-twice.md)
 - [K2: saved segments got 404 after forks and below holes](k2-saved-segments-get-404.md)
 - [K3: a restarted edge listed only nine segments](k3-restarted-edge-lists-nine-segments.md)

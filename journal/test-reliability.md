@@ -115,7 +115,7 @@ and those among them that use real time also with pauses of 0.3 to 0.9 s, and wi
 
 | Test | Failed in | Cause | Change |
 |---|---|---|---|
-| `TestNoViewerStallsAtATakeover` | 1 of 80 takeovers | The product: [a standby held its first 5 s of parts](n338-persistent-connection-stays-in-the-backlog.md) | Fixed |
+| `TestNoViewerStallsAtATakeover` | 1 of 80 takeovers | The product: [a standby held its first 5 s of parts](n338-persistent-connection-stays-in-the-backlog.md) | Fixed: 0 of 108 |
 | `TestApprovedAbortEndsAWaitingResponseAfterItsHeader/plain` | 1 of 133 runs. Its first request alone got over half of the body in 17 of 600 runs on five cores | A client that reads during the first `sendfile` lets that one call send most of the body, which is then rightly not aborted | The client reads after the abort: 0 of 600 |
 | `TestOriginInAMinorityKeepsAWriterBehindASlowLink` | 14 of 15 runs under `-race`, three at once on two busy cores | The handshakes of its eight subtests outlasted the survey's 600 ms | The reachable relays are connected before the claim: 0 of 17 |
 | `TestSegmentThatLosesTheRaceForTheBudgetLeavesNoHole` | 1 of 5 runs of its package | The origins' report arrived after the segment's 200 and before its number. The publisher rightly reported the loss, but the test allowed only a 507 | The segment may be absent only after a 507 or a problem that names it and the budget. With a random delay before its playlist, 0 of 32 runs fail |
@@ -123,4 +123,7 @@ and those among them that use real time also with pauses of 0.3 to 0.9 s, and wi
 
 **Wrong guess:** that the budget test only had to accept a 507 for the playlist too. 5 of 20 delayed runs still failed, because a segment can get its number after both responses.
 
-**Not changed.** Three tests of claims in `internal/origin` fail if the process pauses for the whole of a survey. With 17 clusters on three cores, or 52 nodes beside six other tests, viewers stall in `test/parts` and `test/faults`.
+**Not changed.** Three tests of claims in `internal/origin` fail if the process pauses for the whole of a survey. With 17 clusters on three cores, or 52 nodes beside six other tests, viewers stall in `test/parts` and `test/faults`. So they did once in `test/silentedge`, on cores that unit tests saturated.
+
+No other test failed, and no expected failure passed. Most unit tests ran for 1 to 8 s each, which is thousands of runs for the shortest and one for the longest. Each package of process tests ran at least twice,
+except `test/tracks`, which ran once, and `test/simulation`, which did not run. That cannot exclude a failure in one run of twenty.

@@ -1,0 +1,11 @@
+# N382: after an overlapping restart, all segments can get the old process's section (open)
+
+**Found by** an independent tester, which is a model, with two ffmpeg processes. A scripted encoder repeats it on real processes.
+
+**Symptom.** Two fMP4 processes with numbers from the clock overlap, and both list segment 107. The old one gets SIGTERM just after that, and lists a short segment 108 with `EXT-X-ENDLIST`. Every later segment of the new process has the old initialization section, and no discontinuity precedes the first. `problems` names only the overlap.
+
+**Cause.** The short segment arrives too early for the old process's clock, so `yieldsTo` gives its playlist to the new process, although it starts before that process's first number. `rejectListing` merges it into the new process's history, and the old history never ends. The new process's next playlist then advances only the old history, whose process has the old section.
+
+**Fix.** None is applied. Give each encoder process its own section name, or stop the old one first.
+
+**Test.** `TestSuccessorOfAnOverlappingEncoderKeepsItsSection` in `internal/ingest/hlspush` is expected to fail.

@@ -26,3 +26,6 @@ The end is also unknown if the writer is lost before its next report, which take
 `TestStreamIsReportedAsEndingDuringItsGracePeriod` in `internal/publisher`; `TestReportedEndLastsUntilTheWriterWithdrawsItOrDelivers` in `internal/replication/replica`;
 `TestStandbyLearnsWhetherTheStreamIsOpenAndItsWriterLost` and `TestStandbyLearnsTheEndThatALostWriterHasReported` in `internal/origin`.
 `TestStandbyThatRestartsAfterItsGracePeriodClaimsTheEndOfALostWriter` in `internal/publisher/sequencer` is an expected failure: the snapshot omits that the standby still waits for the writer's end.
+
+**A further cost,** which a tester (a model) saw in one run with a grace period of 8 s. The writer reported its encoder's end and was then cut off, and that encoder restarted. The standby ended the stream, and the writer's 11 spooled segments were lost, with a report.
+Before the fix, the stream continued when the link healed. The standby cannot tell that writer from a lost one, and with the defaults the cut must last about 60 s.

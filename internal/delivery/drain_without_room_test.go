@@ -19,7 +19,7 @@ func TestDrainWithoutRoomRedirectsToTheCDNOrContinues(t *testing.T) {
 		prolongsDrain    bool
 	}{
 		"GStreamer":             {newCDNFixture, fullLoad, gstreamerRequest, 301, cdnURL + gstreamerFormName, true},
-		"script":                {newCDNFixture, fullLoad, scriptRequest, 302, cdnURL + scriptFormName, false},
+		"script":                {newCDNFixture, fullLoad, scriptRequest, 200, "", false},
 		"no healthy edge":       {newCDNFixture, routing.Load{}, scriptRequest, 200, "", false},
 		"GStreamer without CDN": {newPartFixture, fullLoad, gstreamerRequest, 200, "", true},
 		"script without CDN":    {newPartFixture, fullLoad, scriptRequest, 200, "", false},

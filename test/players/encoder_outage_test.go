@@ -21,18 +21,20 @@ const (
 
 // measureReplay returns the media time that the player showed in an outage after it had played all new media. An encoder that is killed between
 // two variants' uploads leaves one more segment in one of them, and a player can switch to that variant at any time of the outage.
-func (r *recording) measureReplay(stopTime, restartTime time.Time) time.Duration {
+func (r *recording) measureReplay(stopTime, restartTime time.Time) (replayed time.Duration) {
 	const lastSegmentTimeout = 2 * time.Second // A stalled player has shown a segment of 1 s within this time.
+	const maxReceiptDelay = time.Second        // The test can learn of a response after its playback has begun.
 	from, highestMSNs := stopTime.Add(maxBufferDuration), map[bool]uint64{}
 	for _, receipt := range r.getReceipts() {
 		if receipt.time.Before(restartTime) && receipt.id.msn > highestMSNs[receipt.id.isAudio] {
 			highestMSNs[receipt.id.isAudio] = receipt.id.msn
 			if end := receipt.time.Add(lastSegmentTimeout); end.After(from) {
+				replayed += r.measurePlayback(from, receipt.time.Add(-maxReceiptDelay)).played
 				from = end
 			}
 		}
 	}
-	return r.measurePlayback(from, restartTime).played
+	return replayed + r.measurePlayback(from, restartTime).played
 }
 
 func TestOnlyANewSegmentMayPlayLateInAnOutage(t *testing.T) {
@@ -45,6 +47,7 @@ func TestOnlyANewSegmentMayPlayLateInAnOutage(t *testing.T) {
 		"repeated segment": {7, 20 * time.Second, time.Second},
 		"older segment":    {6, 20 * time.Second, time.Second},
 		"later playback":   {8, 18 * time.Second, time.Second},
+		"earlier playback": {8, 25 * time.Second, time.Second},
 	} {
 		observed := recording{
 			receipts: []segmentReceipt{{id: segmentID{msn: 7}, time: stopTime}, {id: segmentID{msn: testCase.lateMSN}, time: stopTime.Add(testCase.receiptDelay)}},

@@ -43,5 +43,5 @@ func TestSuccessorOfAnOverlappingEncoderKeepsItsSection(t *testing.T) {
 			t.Error(violation)
 		}
 	}
-	testutil.ExpectFailure(t, "N382", violation)
+	testutil.Must(t, violation)
 }

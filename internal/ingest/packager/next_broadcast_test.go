@@ -8,9 +8,10 @@ import (
 	"github.com/segrelay/segrelay/internal/testutil"
 )
 
-func TestOnlyANewBroadcastTakesItsTimestampsFromTheClockAfterMediaFasterThanRealTime(t *testing.T) {
+// A standby may not know of the end, so its timestamps would differ from those of a writer that returned to the clock.
+func TestTimestampsContinueAfterMediaFasterThanRealTime(t *testing.T) {
 	const firstDuration, secondStart = time.Minute, 20 * time.Second
-	for hasEnded, expected := range map[bool]time.Duration{false: firstDuration, true: secondStart} {
+	for hasEnded, expected := range map[bool]time.Duration{false: firstDuration, true: firstDuration} {
 		recorder := packagertest.NewRecorder()
 		readFirstDTS := func() time.Duration {
 			samples, err := readSamples(recorder.Media["video"][:1], 1, 90000)

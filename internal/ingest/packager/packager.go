@@ -132,10 +132,10 @@ func (p *Packager) startRun(now time.Time) {
 		}
 	}
 	slices.SortStableFunc(measured, func(a, b *Source) int { return compareTracks(a.listMeasuredTracks()[0], b.listMeasuredTracks()[0]) })
-	previous := p.run
 	if p.output.IsBroadcastOver(now) {
-		p.audioLayouts, previous = nil, nil
+		p.audioLayouts = nil
 	}
+	previous := p.run
 	if p.run = newRun(p.output.StartRun(false, now), measured, p.PartDuration, now); previous != nil {
 		p.run.followRun(previous)
 	}

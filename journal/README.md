@@ -550,9 +550,11 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [N378: `status --check` failed for good after an edge with a neighbor was disabled and stopped](n378-disabled-neighbor-fails-status.md)
 - [N379: a constant SAMPLE-AES key before `EXT-X-MAP` lost a resumed pull's backlog](n379-sample-key-before-map-loses-backlog.md)
 - [N380: a takeover replayed an outage if the encoder's persistent connection had a round trip of over 50 ms](n380-round-trip-ends-the-backlog.md)
+- [N381: after a fast rehearsal, the publishers' timestamps differed, and a takeover froze mpv](n381-standby-keeps-rehearsal-timestamps.md)
 - [N382: after an overlapping restart, all segments could get the old process's section](n382-overlapping-restart-keeps-old-section.md)
 - [N383: a header that is rewritten before the last part is listed loses that part (open)](n383-rewritten-header-loses-last-part.md)
 - [N384: a restart within a segment of byte ranges can lose its declared discontinuity (open)](n384-byte-range-restart-loses-discontinuity.md)
+- [N385: video.js froze when a draining edge redirected it to the CDN](n385-videojs-freezes-at-a-drain-to-the-cdn.md)
 - [K1: one MSN named two segments when every holder was unreachable](k1-msn-used-twice.md)
 - [K2: saved segments got 404 after forks and below holes](k2-saved-segments-get-404.md)
 - [K3: a restarted edge listed only nine segments](k3-restarted-edge-lists-nine-segments.md)

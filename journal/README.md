@@ -555,6 +555,11 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [N383: a header that is rewritten before the last part is listed loses that part (open)](n383-rewritten-header-loses-last-part.md)
 - [N384: a restart within a segment of byte ranges can lose its declared discontinuity (open)](n384-byte-range-restart-loses-discontinuity.md)
 - [N385: video.js froze when a draining edge redirected it to the CDN](n385-videojs-freezes-at-a-drain-to-the-cdn.md)
+- [N386: unanswered requests for a constant SAMPLE-AES key delay a pull's parts (open)](n386-sample-key-request-delays-parts.md)
+- [N387: a resumed pull gives audio and video different discontinuity sequence numbers (open)](n387-resumed-pull-splits-discontinuity-sequences.md)
+- [N388: a new pull's renditions start on both sides of a discontinuity (open)](n388-start-wait-splits-discontinuity-sequences.md)
+- [N389: a new pull with a key file that only players parse starts five segments late (open)](n389-wrapped-key-delays-start-of-pull.md)
+- [N391: a pulled segment that is retried across an encoder restart gets the later section or SAMPLE-AES key (open)](n391-retried-segment-gets-later-section.md)
 - [K1: one MSN named two segments when every holder was unreachable](k1-msn-used-twice.md)
 - [K2: saved segments got 404 after forks and below holes](k2-saved-segments-get-404.md)
 - [K3: a restarted edge listed only nine segments](k3-restarted-edge-lists-nine-segments.md)

@@ -140,7 +140,7 @@ func (f *follower) relayParts(ctx context.Context, source *mirror, entry *playli
 // mayHaveChanged uploads them regardless.
 func (f *follower) relayResources(ctx context.Context, source *mirror, entry playlist.Entry, mayHaveChanged bool) {
 	_, files := source.localizeResources(entry)
-	uploaded, bodies := map[string]bool{}, map[string][]byte{}
+	uploaded, bodies, unfetched := map[string]bool{}, map[string][]byte{}, map[location]file{}
 	for _, resource := range files {
 		name := getResourceName(resource.localURI)
 		switch {
@@ -152,6 +152,12 @@ func (f *follower) relayResources(ctx context.Context, source *mirror, entry pla
 			uploaded[resource.localURI] = f.uploadFile(ctx, resource, bodies[name], nil)
 		default:
 			body, err := retryFetch(ctx, f.getTimeout(), func() ([]byte, error) { return f.puller.fetchFile(ctx, resource.location, f.getTimeout()) })
+			if err != nil {
+				unfetched[resource.location] = resource
+			} else if failed, exists := unfetched[resource.location]; exists {
+				// A section's key has its own local name. It goes first, because the segments' key releases the segments that hlspush withholds.
+				uploaded[failed.localURI], bodies[getResourceName(failed.localURI)] = f.uploadFile(ctx, failed, body, nil), body
+			}
 			uploaded[resource.localURI], bodies[name] = f.uploadFile(ctx, resource, body, err), body
 		}
 	}

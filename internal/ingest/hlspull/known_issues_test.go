@@ -90,3 +90,12 @@ func TestSegmentThatIsRetriedAcrossARestartKeepsItsSection(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, "N391", violation)
 }
+
+func TestRestartWhoseSectionCannotBeFetchedDoesNotGetTheEarlierOne(t *testing.T) {
+	origin := overwritingOrigin{entryCount: 10, discontinuityMSNs: []int{104}, overwrittenMSNs: []int{104}}
+	records, violation := origin.listRecords(t, pullOnVirtualTime(t, "/a.m3u8", 12*time.Second, failResourceUntil(9*time.Second, origin.getBody)))
+	if len(records) == 0 || records[len(records)-1].Source.Number < 110 {
+		t.Fatalf("expected uploads up to segment 110, got %d segments", len(records))
+	}
+	testutil.ExpectFailure(t, "N394", violation)
+}

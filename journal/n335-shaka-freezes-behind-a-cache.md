@@ -15,3 +15,5 @@ The tester's scenario then froze for 1.8 and 2.7 s through Varnish, 3.0 s throug
 **Cost.** Such a viewer can rewind four target durations, as on an edge, and gets no delta updates.
 
 **Test.** `TestScriptGetsTheSamePlaylistWithPartsFromACacheAndFromAnEdge` in `internal/delivery`.
+
+**A further cost,** measured by a tester (a model). When the edge that feeds the cache hung, four of five video.js players of parts froze for 2.6 to 4.2 s and skipped about 4 s. With the long playlist they froze for at most 2.8 s and skipped under 1 s.

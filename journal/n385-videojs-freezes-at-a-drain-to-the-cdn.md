@@ -8,6 +8,6 @@
 
 **Fix.** A draining edge does not redirect a JavaScript player that has a backup edge. That player reaches the CDN through its backup, as it did before N339's fix. There was no failed attempt.
 
-**Cost.** Such a player stays until steering or the closed listener moves it. One without a backup is still redirected, because it would otherwise end.
+**Cost.** Such a player stays until steering or the closed listener moves it. One without a backup is still redirected, because it would otherwise end, and by the code video.js can then freeze; that was not run.
 
 **Test.** `TestDrainWithoutRoomRedirectsToTheCDNOrContinues` in `internal/delivery`. The tester's reproduction passes.

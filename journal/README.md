@@ -562,6 +562,7 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [N391: a pulled segment that is retried across an encoder restart gets the later section or SAMPLE-AES key (open)](n391-retried-segment-gets-later-section.md)
 - [N393: an outage of the key at a restart left a pull's encrypted section with the old key](n393-key-outage-leaves-section-with-old-key.md)
 - [N394: a pulled segment after a restart gets the old section or SAMPLE-AES key if the new one cannot be fetched (open)](n394-failed-section-request-keeps-old-section.md)
+- [N397: a takeover just after an outage omits what a persistent connection delivered during its catch-up (open)](n397-catch-up-is-dated-early.md)
 - [K1: one MSN named two segments when every holder was unreachable](k1-msn-used-twice.md)
 - [K2: saved segments got 404 after forks and below holes](k2-saved-segments-get-404.md)
 - [K3: a restarted edge listed only nine segments](k3-restarted-edge-lists-nine-segments.md)

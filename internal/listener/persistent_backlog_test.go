@@ -74,3 +74,14 @@ func TestLivePartsAfterALongOutageLeaveTheBacklog(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, "N338", violation)
 }
+
+// The encoder produces its last uploads during the catch-up, so they have not waited for the whole outage.
+func TestLaterUploadsOfABacklogHaveAShorterQueueDelay(t *testing.T) {
+	const delay, roundTrip = 12 * time.Second, 70 * time.Millisecond
+	const requestCount = 2 * (12 + 2) // A segment and a playlist for each second of the outage, and of the 2 s that these requests take.
+	var violation error
+	if actual := measureDelayAfterRequests(t, delay, roundTrip, requestCount); actual >= delay {
+		violation = fmt.Errorf("expected a queue delay below %s for the last of %d requests, got %s", delay, requestCount, actual)
+	}
+	testutil.ExpectFailure(t, "N397", violation)
+}

@@ -563,6 +563,7 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [N393: an outage of the key at a restart left a pull's encrypted section with the old key](n393-key-outage-leaves-section-with-old-key.md)
 - [N394: a pulled segment after a restart gets the old section or SAMPLE-AES key if the new one cannot be fetched (open)](n394-failed-section-request-keeps-old-section.md)
 - [N397: a takeover just after an outage omits what a persistent connection delivered during its catch-up (open)](n397-catch-up-is-dated-early.md)
+- [N398: a takeover replays an outage if the encoder waits for each response on a new connection (open)](n398-blocking-encoder-replays-outage.md)
 - [K1: one MSN named two segments when every holder was unreachable](k1-msn-used-twice.md)
 - [K2: saved segments got 404 after forks and below holes](k2-saved-segments-get-404.md)
 - [K3: a restarted edge listed only nine segments](k3-restarted-edge-lists-nine-segments.md)

@@ -6,7 +6,9 @@
 
 **Cause.** The short segment arrives too early for the old process's clock, so `yieldsTo` gives its playlist to the new process, although it starts before that process's first number. `rejectListing` merges it into the new process's history, and the old history never ends. The new process's next playlist then advances only the old history, whose process has the old section.
 
-**Fix.** `findRival` skips a history that starts after the playlist. Of 3,000 timings in the model, 14 showed the bug before and none afterwards; on real processes, 3 of 3 streams and then none. There was no failed attempt.
+**Fix.** `findContinuedHistory` skips a history that starts after the playlist.
+
+**Failed attempt.** With that rule in `findRival`, none of 3,000 timings in the model showed the bug, against 14 before, but it caused [N395](n395-delayed-overlap-keeps-other-section.md).
 
 **Cost.** One segment of the old process is lost, with a report.
 

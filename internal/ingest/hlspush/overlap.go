@@ -106,7 +106,7 @@ func (l *listing) measureOpenParts() (duration time.Duration) {
 func (s *source) findContinuedHistory(received *listing, withCurrent comparison, files *fileStore) (found *history) {
 	current := s.getHistory()
 	fitsCurrent := !withCurrent.isUnrelated() && !withCurrent.hasConflict && !withCurrent.isRestart()
-	if rival := s.findRival(received, files); rival != nil && !compareListing(rival, received, files).hasConflict {
+	if rival := s.findRival(received, files); rival != nil && !rival.startsAfter(received) && !compareListing(rival, received, files).hasConflict {
 		advances := current.isAdvancedBy(received)
 		isFarBehind := rival.process.isReported && received.getLastNumber()+maxReorderedCount < current.getLastNumber()
 		if !fitsCurrent || isFarBehind || !advances && current.startsAfter(received) || !advances && withCurrent.hasChangedBody || advances && current.yieldsTo(rival, received, files) {

@@ -1,7 +1,6 @@
 package hlspush
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -33,15 +32,5 @@ func TestSuccessorOfAnOverlappingEncoderKeepsItsSection(t *testing.T) {
 	if actual := f.describe("a"); !strings.HasPrefix(actual, "xa100 xa101 xa102 xa103 xa104 xa105 xa106 ") {
 		t.Fatalf("expected segments 100 to 106 of the first encoder, got %s", actual)
 	}
-	var violation error
-	for _, sealed := range f.published["a"] {
-		if len(sealed.Body) == 0 || sealed.Init.Data[0] == sealed.Body[0] {
-			continue
-		}
-		violation = fmt.Errorf("segment %s has the section %s: %s", sealed.Body, sealed.Init.Data, f.describe("a"))
-		if sealed.Body[0] == 'x' {
-			t.Error(violation)
-		}
-	}
-	testutil.Must(t, violation)
+	testutil.Must(t, f.findWrongSection())
 }

@@ -129,7 +129,7 @@ func (s *source) findRival(received *listing, files *fileStore) *history {
 		isOvertaken := received.getLastNumber() <= last.number && received.receivedAt.Sub(last.listedAt) < settleDelay
 		continues := other.isAdvancedBy(received) && len(received.entries) >= other.listedCount &&
 			(received.getFirstNumber() <= last.number+1 || received.receivedAt.Sub(last.listedAt) < settleDelay)
-		if (continues || isOvertaken) && (len(received.entries) > 1 || received.open != nil) && !other.isEnded && !other.isTooEarly(received) && !other.startsAfter(received) && other.process != s.getHistory().process {
+		if (continues || isOvertaken) && (len(received.entries) > 1 || received.open != nil) && !other.isEnded && !other.isTooEarly(received) && other.process != s.getHistory().process {
 			return other
 		}
 	}

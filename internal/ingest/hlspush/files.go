@@ -1,6 +1,7 @@
 package hlspush
 
 import (
+	"bytes"
 	"cmp"
 	"hash/crc32"
 	"maps"
@@ -74,6 +75,11 @@ type file struct {
 // isSuperseded reports whether the encoder may have tried to reuse the path of f for other bytes.
 func (f *file) isSuperseded() bool {
 	return f.failedReplacement.startedAt.Sub(f.completedAt) > settleDelay
+}
+
+// extends reports whether f has the bytes of earlier and more, as when an encoder uploads a growing file again for each part.
+func (f *file) extends(earlier *file) bool {
+	return 0 < len(earlier.data) && len(earlier.data) < len(f.data) && bytes.HasPrefix(f.data, earlier.data)
 }
 
 // inheritKeys gives f the keys that previous, the other file of its path, was or has replaced.
@@ -184,11 +190,13 @@ func (s *fileStore) complete(upload Upload, data []byte, now time.Time) {
 		stored.needsNoReport = paired.checksum == stored.checksum
 	}
 	if previous != nil {
-		replaced := previous
+		replaced, kept := previous, stored
 		if previous.order > upload.order {
-			replaced = stored
+			replaced, kept = stored, previous
 		}
-		if previous.checksum != stored.checksum && !previous.isResource {
+		if kept.extends(replaced) {
+			kept.replacedAt, kept.replacedQueueDelay = previous.replacedAt, previous.replacedQueueDelay
+		} else if previous.checksum != stored.checksum && !previous.isResource {
 			s.reportUnused(replaced, "another upload replaced it")
 			previous.replacedAt, stored.replacedAt = now, previous.completedAt // Either may stay.
 			previous.replacedQueueDelay, stored.replacedQueueDelay = stored.queueDelay, previous.queueDelay

@@ -25,7 +25,7 @@ The four segments before the discontinuity were published with the new file, wit
 **Failed attempt.** Each rendition first chose its own start. On real processes, subtitles and a clear variant then had a discontinuity sequence number one above that of the encrypted variants, for good.
 The renditions now share the decision.
 
-**Cost.** A new AES-128 stream fetches one key and segment of each rendition twice, and starts [five segments later](n389-wrapped-key-delays-start-of-pull.md) if its key file is not the raw key. A rendition's start waits up to 500 ms for the others' playlists.
+**Cost.** A new AES-128 stream fetches one key and segment of each rendition twice, and starts [up to two segments later](n389-wrapped-key-delays-start-of-pull.md) if its key file is not the raw key. A rendition's start waits up to 500 ms for the others' playlists.
 Segments between two discontinuities are omitted even if only one of the two changed their section.
 
 **Tests.** `TestNewStreamPublishesNoSegmentWithALaterKey`, `TestClearRenditionStartsAtTheRestartOfAnEncryptedOne` and `TestBacklogGetsNoResourceOfAnotherEncoderProcess`.

@@ -10,8 +10,9 @@
 
 **Cost.** Up to 16 more keys for each path in the snapshot. Older snapshots open without the two fields.
 
-**Without that evidence,** after an upgrade from such a snapshot or a restart within the encoder's first two segments, a missed key's segment could still get the next key. A segment that the first new key does not decrypt
-now waits for three target durations from that key's upload. It is withheld and reported if the key decrypts a later segment. Otherwise it is published, because the key may be wrapped for a custom player, which costs such a stream that wait once for each path in the snapshot or the first playlist ([N360](n360-wrapped-key-waits-at-every-rotation.md)).
+**Still open.** Without that evidence, after an upgrade from such a snapshot or a restart within the encoder's first two segments, a missed key's segment that arrives after the next key can still get that key.
 
-**Test.** `TestRotatedKeySurvivesARestartOfThePublisher`, `TestSegmentsOfAMissedKeyDoNotGetTheNextKey`, `TestSegmentOfAKeyThatAnEarlierReleaseMissedDoesNotGetTheNextKey`,
-`TestSegmentOfAKeyThatIsMissedAfterOneSegmentDoesNotGetTheNextKey` and `TestWrappedKeyThatRotatesAtARestartIsPublished` in `internal/ingest/hlspush`.
+**Failed attempt.** A segment that the first new key did not decrypt waited three target durations for a later one that it did. A wrapped key decrypts none, so that caused [N360](n360-wrapped-key-waits-at-every-rotation.md), [N389](n389-wrapped-key-delays-start-of-pull.md) and [N390](n390-wrapped-key-under-one-name-stalls.md), and was undone.
+
+**Test.** `TestRotatedKeySurvivesARestartOfThePublisher`, `TestSegmentsOfAMissedKeyDoNotGetTheNextKey` and `TestWrappedKeyThatRotatesAtARestartIsPublished` in `internal/ingest/hlspush`.
+`TestSegmentOfAKeyThatAnEarlierReleaseMissedDoesNotGetTheNextKey` and `TestSegmentOfAKeyThatIsMissedAfterOneSegmentDoesNotGetTheNextKey` are expected to fail.

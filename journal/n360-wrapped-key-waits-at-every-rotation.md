@@ -6,6 +6,8 @@
 
 **Cause.** The fix of [N327](n327-rotated-key-lost-in-restart.md) took the first upload of any path for the possible successor of a missed key.
 
-**Fix.** Only a path that the snapshot or the first playlist has can have had a missed key.
+**Fix.** That wait is removed.
+
+**Failed attempt.** Limiting it to the paths of the snapshot and the first playlist left [N390](n390-wrapped-key-under-one-name-stalls.md).
 
 **Test.** `TestWrappedKeyUnderANewPathDoesNotWaitAfterARestart` in `internal/ingest/hlspush`.

@@ -86,9 +86,6 @@ func (a *Adapter) findResource(kind string, paths []string, current *history, pe
 		stored = nil
 	}
 	replacesLostSection := kind == kindSection && stored != nil && stored.followsFailure && stored.order > body.order && len(current.entries) == 1 && current.process.files[path].file == nil
-	mayUseMissedKey := kind == kindKey && stored != nil && a.mayUseMissedKey(current, pending, body, stored)
-	// A wrong key gives a padding of one byte in 1 of 256 segments, so a segment that has waited needs more evidence than that.
-	usesMissedKey := mayUseMissedKey && stored.hasDecrypted && (stored.measureKeyPadding(body.data) == 0 || pending.resourceError != nil)
 	switch {
 	case stored == nil:
 		a.lacksResource = true
@@ -98,11 +95,8 @@ func (a *Adapter) findResource(kind string, paths []string, current *history, pe
 		return nil, fmt.Errorf("its %s %s was not uploaded, or only by an earlier encoder process; restart the encoder or have it resend the file", kind, path)
 	case len(stored.data) > maxResourceSize:
 		return nil, fmt.Errorf("its %s %s has %d bytes, which exceeds the limit of %d", kind, path, len(stored.data), maxResourceSize)
-	case kind == kindKey && current.process.isKeyLost(pending, body, stored, &a.files), usesMissedKey:
+	case kind == kindKey && current.process.isKeyLost(pending, body, stored, &a.files):
 		return nil, fmt.Errorf("its stored key %s does not decrypt it; restart the encoder or have it resend the file", path)
-	case mayUseMissedKey && !stored.hasDecrypted && now.Sub(stored.changedAt) < current.getReplacementTimeout(kindSection):
-		// A later segment that the key decrypts would show that it is no wrapped key, but the next one.
-		return nil, fmt.Errorf("its key %s %w", path, errReplaced)
 	case kind == kindSection && current.precedesNewSection(pending, body, stored):
 		return nil, fmt.Errorf("its %s %s was uploaded only for a later discontinuity", kind, path)
 	case a.files.isUploading(path, stored.order, max(pending.listedOrder, body.order)) && !(current.isClosed && kind == kindSection && stored == current.process.files[path].file):

@@ -157,23 +157,12 @@ func (p *process) isKeyLost(pending *entry, body, key *file, files *fileStore) b
 	return p.decryptedCount >= minDecryptedCount && key.measureKeyPadding(body.data) == 0
 }
 
-// mayUseMissedKey reports whether body, the segment of pending, may use a key that the publisher missed before it started:
-// key is the first upload since then of a path that the snapshot or the first listing has, and is not confirmed to decrypt body.
-func (a *Adapter) mayUseMissedKey(current *history, pending *entry, body, key *file) bool {
-	used := current.process.files[key.path].file
-	isFirstUpload := key.knownAt.IsZero() && (used == nil || used == key || !used.knownAt.IsZero()) && !bytes.Equal(key.data, a.restored.Resources[key.path])
-	isEarlierPath := a.restored.Resources[key.path] != nil || slices.ContainsFunc(current.firstListing.entries, func(listed listedEntry) bool { return listed.usesKey(key.path) })
-	return isFirstUpload && isEarlierPath && current.restart == nil && (a.isRestored || a.sources[current.path].hasMissedStart) &&
-		len(key.data) == keySize && pending.canVerifyKey(key.path, body.data) && !key.isDecryptionConfirmed(pending.keys[0], body.data)
-}
-
 // recordDecryption updates p.decryptedCount with body, the segment of pending, and its key.
 func (p *process) recordDecryption(pending *entry, body, key *file) {
 	switch {
 	case p.decryptedCount >= minDecryptedCount:
 	case pending.canVerifyKey(key.path, body.data) && key.isDecryptionConfirmed(pending.keys[0], body.data):
 		p.decryptedCount++
-		key.hasDecrypted = true
 	default:
 		p.decryptedCount = 0
 	}

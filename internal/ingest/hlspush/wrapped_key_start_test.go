@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 // measureStartDelay returns the time from a first playlist of three segments, as a pull uploads it, to the first record.
@@ -35,9 +33,7 @@ func measureStartDelay(t *testing.T, rawKey, keyBody string) (delay time.Duratio
 
 func TestConstantWrappedKeyDoesNotDelayTheStartOfAPull(t *testing.T) {
 	const rawKey = "the-first-key-16"
-	var violation error
 	if expected, actual := measureStartDelay(t, rawKey, rawKey), measureStartDelay(t, rawKey, "a-wrapped-key-16"); actual > expected {
-		violation = fmt.Errorf("expected the first record after %s, as with the raw key, got %s", expected, actual)
+		t.Errorf("expected the first record after %s, as with the raw key, got %s", expected, actual)
 	}
-	testutil.ExpectFailure(t, "N389", violation)
 }

@@ -7,8 +7,8 @@ import (
 )
 
 // checkWrappedKeys pushes 20 segments whose wrapped key gets a new path at every fifth. It calls uploadKey before the first
-// segment of each key, and fails t unless each segment from firstTimelyNumber on is published within settleDelay.
-func checkWrappedKeys(t *testing.T, firstTimelyNumber int, uploadKey func(f *fixture, number int, path, key string)) {
+// segment of each key, and fails t unless each segment is published within settleDelay.
+func checkWrappedKeys(t *testing.T, uploadKey func(f *fixture, number int, path, key string)) {
 	f := newFixture(t)
 	e := f.startEncoder("x", 0, "a")
 	e.tags = map[int]string{}
@@ -22,15 +22,14 @@ func checkWrappedKeys(t *testing.T, firstTimelyNumber int, uploadKey func(f *fix
 			f.put(e.getSegmentPath(rendition, number), encryptSegment(t, "key            0", fmt.Sprintf("%40d", number)))
 			e.putPlaylist(rendition, number)
 		})
-		if f.advance(settleDelay); number >= firstTimelyNumber && len(f.published["a"]) != number+1 {
+		if f.advance(settleDelay); len(f.published["a"]) != number+1 {
 			t.Fatalf("expected %d segments, got %d; problems: %q", number+1, len(f.published["a"]), f.problems)
 		}
 	}
 }
 
-// The key of the first playlist after the restart may be the successor of a missed one, so only its segments wait.
 func TestWrappedKeyUnderANewPathDoesNotWaitAfterARestart(t *testing.T) {
-	checkWrappedKeys(t, 10, func(f *fixture, number int, path, key string) {
+	checkWrappedKeys(t, func(f *fixture, number int, path, key string) {
 		if number == 5 {
 			f.restartPublisher()
 		}
@@ -40,7 +39,7 @@ func TestWrappedKeyUnderANewPathDoesNotWaitAfterARestart(t *testing.T) {
 
 func TestRetriedWrappedKeyIsUsedAtOnce(t *testing.T) {
 	for _, failsFirstAttempt := range []bool{false, true} { // The first attempt otherwise stays in flight.
-		checkWrappedKeys(t, 0, func(f *fixture, _ int, path, key string) {
+		checkWrappedKeys(t, func(f *fixture, _ int, path, key string) {
 			firstAttempt := f.adapter.BeginUpload(path, f.now)
 			f.advance(100 * time.Millisecond)
 			if f.put(path, key); failsFirstAttempt {

@@ -73,3 +73,43 @@ func TestStoppedSecondEncoderLeavesNoSection(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, "N396", f.findWrongSection())
 }
+
+// Both processes list three segments, and y lists each number 780 ms before x. x stops with a short segment 106, 40 ms before y lists it.
+func TestSuccessorKeepsItsSectionIfTheLastPlaylistStartsAtItsFirstNumber(t *testing.T) {
+	f := newFixture(t)
+	formatPlaylist := func(e *encoder) string {
+		window := *e
+		window.first = max(e.first, e.next-2)
+		return window.formatPlaylist("a", e.next)
+	}
+	putSegment := func(e *encoder, delay time.Duration) {
+		f.advance(delay)
+		e.putBody("a", e.next)
+		f.put("a.m3u8", formatPlaylist(e))
+		e.next++
+	}
+	first := f.startSectionEncoder("x", 100, "a")
+	f.put("master.m3u8", first.formatMultivariant())
+	for range 4 {
+		putSegment(first, time.Second)
+	}
+	f.advance(217 * time.Millisecond)
+	second := f.startSectionEncoder("y", 104, "a")
+	putSegment(second, 3*time.Millisecond)
+	putSegment(first, 780*time.Millisecond)
+	putSegment(second, 220*time.Millisecond)
+	putSegment(first, 780*time.Millisecond)
+	f.advance(180 * time.Millisecond)
+	first.putBody("a", 106)
+	f.put("a.m3u8", strings.Replace(formatPlaylist(first), "1.000000,\na_106", "0.180000,\na_106", 1)+"#EXT-X-ENDLIST\n")
+	putSegment(second, 40*time.Millisecond)
+	for range 10 {
+		putSegment(second, time.Second)
+	}
+	f.advance(time.Second)
+
+	if actual := f.describe("a"); !strings.HasPrefix(actual, "xa100 xa101 xa102 xa103 ") || !strings.HasSuffix(actual, "ya114 ya115 ya116") {
+		t.Fatalf("expected the first encoder's segments and then the second one's, got %s", actual)
+	}
+	testutil.ExpectFailure(t, "N399", f.findWrongSection())
+}

@@ -6,8 +6,8 @@
 
 **Cause.** A script's playlist starts at its join, and the CDN's does not. The redirect therefore made one playlist URL start earlier, after which video.js found no sync point.
 
-**Fix.** A draining edge does not redirect a JavaScript player that has a backup edge. That player reaches the CDN through its backup, as it did before N339's fix. There was no failed attempt.
+**Fix.** A draining edge does not redirect a JavaScript player. That player reaches the CDN through its backup, as it did before N339's fix.
 
-**Cost.** Such a player stays until steering or the closed listener moves it. One without a backup is still redirected, because it would otherwise end, and by the code video.js can then freeze; that was not run.
+**Cost.** Such a player stays until steering or the closed listener moves it. One without a backup [ends](n400-script-without-a-backup-ends-at-a-drain.md).
 
 **Test.** `TestDrainWithoutRoomRedirectsToTheCDNOrContinues` in `internal/delivery`. The tester's reproduction passes.

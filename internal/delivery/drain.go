@@ -117,12 +117,10 @@ func (h *Handler) waitForSegmentStart(request *transport.Request, stream string,
 // drainWithoutRoom is redirectSession on a draining edge while no other edge has room. The viewer moves to the CDN if a healthy
 // edge can supply that. Otherwise it stays, and prolongs the drain if the closed listener would end its player.
 func (h *Handler) drainWithoutRoom(request *transport.Request, t *target, targetDuration time.Duration, now time.Time) (transport.Result, bool) {
-	hasBackup := readClaims(t.token).backup != 0
 	// A script reaches the CDN through its backup. video.js freezes if a redirect makes its present playlist start earlier.
-	usesBackup := hasBackup && isBrowserScript(request)
-	if hasHealthyEdge, _ := h.router.HasHealthyEdge(); hasHealthyEdge && !usesBackup && h.settings.Load().canOverflowSession(t.stream) {
+	if hasHealthyEdge, _ := h.router.HasHealthyEdge(); hasHealthyEdge && !isBrowserScript(request) && h.settings.Load().canOverflowSession(t.stream) {
 		t.session.Release(now)
-		return respond(h.adaptDrainRedirect(request, h.redirectToCDN(request, t), hasBackup, targetDuration, now)), true
+		return respond(h.adaptDrainRedirect(request, h.redirectToCDN(request, t), readClaims(t.token).backup != 0, targetDuration, now)), true
 	}
 	if !canFailOver(request) && !hasHost(h.settings.Load().SharedURL, request.Host) {
 		h.drain.requireUntil(now.Add(maxReloadIntervalMultiple * targetDuration))

@@ -1,9 +1,11 @@
 package delivery
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/segrelay/segrelay/internal/routing"
+	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
@@ -37,4 +39,22 @@ func TestDrainWithoutRoomRedirectsToTheCDNOrContinues(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The session has no backup edge, so the closed listener ends its player.
+func TestScriptWithoutABackupProlongsADrainWithoutRoom(t *testing.T) {
+	f := newCDNFixture(t)
+	otherEdges := f.settings.OtherEdges
+	f.configure(func(s *Settings) { s.OtherEdges = nil })
+	path := f.join("") + "low/index.m3u8"
+	f.configure(func(s *Settings) { s.OtherEdges = otherEdges })
+	f.start(path, scriptRequest).finish(200)
+	f.reportOtherEdges(routing.Load{IsHealthy: true})
+	f.handler.isDraining.Store(true)
+	f.start(path, scriptRequest).finish(200)
+	var violation error
+	if !f.handler.drain.isRequired(f.now) {
+		violation = errors.New("expected the reload to prolong the drain")
+	}
+	testutil.ExpectFailure(t, "N400", violation)
 }

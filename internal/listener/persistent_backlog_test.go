@@ -85,3 +85,12 @@ func TestLaterUploadsOfABacklogHaveAShorterQueueDelay(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, "N397", violation)
 }
+
+func TestIdleTimeAddsUpToTheQueueDelay(t *testing.T) {
+	const delay, interval = 2 * time.Second, 100 * time.Millisecond
+	for requestCount, expected := range map[int]time.Duration{20: delay, 21: 0} { // The wait for the first request is no idle time.
+		if actual := measureDelayAfterRequests(t, delay, interval, requestCount); actual != expected {
+			t.Errorf("after %d requests: expected a queue delay of %s, got %s", requestCount, expected, actual)
+		}
+	}
+}

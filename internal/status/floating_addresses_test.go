@@ -13,8 +13,8 @@ func TestAddressOfADisabledEdgeMayStayWithItsNeighbor(t *testing.T) {
 			holder.Neighbor, owner.Neighbor, owner.Disabled = owner.Name, holder.Name, isDisabled
 			reports[holder.Name].NeighborAddresses, reports[owner.Name].MissingAddresses = []string{"192.0.2.1"}, []string{"192.0.2.1"}
 		})
-		if tree.HasCriticalProblem() == isDisabled {
-			t.Errorf("with isDisabled %t, expected a critical problem: %t, got %v", isDisabled, !isDisabled, tree.Problems)
+		if expectedCount := map[bool]int{false: 2}[isDisabled]; len(tree.Problems) != expectedCount || tree.HasCriticalProblem() == isDisabled {
+			t.Errorf("with isDisabled %t, expected %d critical problems, got %v", isDisabled, expectedCount, tree.Problems)
 		}
 	}
 }

@@ -558,12 +558,18 @@ and a W entry examines an exception in the guarantees. The open ones are in the 
 - [N386: unanswered requests for a constant SAMPLE-AES key delay a pull's parts (open)](n386-sample-key-request-delays-parts.md)
 - [N387: a resumed pull gives audio and video different discontinuity sequence numbers (open)](n387-resumed-pull-splits-discontinuity-sequences.md)
 - [N388: a new pull's renditions start on both sides of a discontinuity (open)](n388-start-wait-splits-discontinuity-sequences.md)
-- [N389: a new pull with a key file that only players parse starts five segments late (open)](n389-wrapped-key-delays-start-of-pull.md)
+- [N389: a new pull with a key file that only players parse started five segments late](n389-wrapped-key-delays-start-of-pull.md)
+- [N390: after a restart of the publisher, a wrapped key under one name stopped the stream](n390-wrapped-key-under-one-name-stalls.md)
 - [N391: a pulled segment that is retried across an encoder restart gets the later section or SAMPLE-AES key (open)](n391-retried-segment-gets-later-section.md)
+- [N392: an encoder that uploads its growing file for each part stopped the stream after its restart](n392-growing-file-stops-stream.md)
 - [N393: an outage of the key at a restart left a pull's encrypted section with the old key](n393-key-outage-leaves-section-with-old-key.md)
 - [N394: a pulled segment after a restart gets the old section or SAMPLE-AES key if the new one cannot be fetched (open)](n394-failed-section-request-keeps-old-section.md)
+- [N395: one late upload during an overlap gave the survivor the other encoder's section](n395-delayed-overlap-keeps-other-section.md)
+- [N396: a second encoder's `EXT-X-ENDLIST` leaves its section on the first one's segments (open)](n396-stopped-second-encoder-leaves-its-section.md)
 - [N397: a takeover just after an outage omits what a persistent connection delivered during its catch-up (open)](n397-catch-up-is-dated-early.md)
 - [N398: a takeover replays an outage if the encoder waits for each response on a new connection (open)](n398-blocking-encoder-replays-outage.md)
+- [N399: an overlapping restart can still give all segments the old process's section (open)](n399-overlapping-restart-still-keeps-old-section.md)
+- [N400: a JavaScript player without a backup edge ends early in a drain without room (open)](n400-script-without-a-backup-ends-at-a-drain.md)
 - [K1: one MSN named two segments when every holder was unreachable](k1-msn-used-twice.md)
 - [K2: saved segments got 404 after forks and below holes](k2-saved-segments-get-404.md)
 - [K3: a restarted edge listed only nine segments](k3-restarted-edge-lists-nine-segments.md)

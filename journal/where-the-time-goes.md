@@ -10,7 +10,7 @@ The figures cover the 30 rounds of the peak, in ms from the start of the upload.
 | Phase | Limit | Half | 90% | 99% | Last | Long tail | The machines' CPU time up to the 90% | Why the last were last |
 |---|---|---|---|---|---|---|---|---|
 | An origin holds it | | 20 | 40 | 93 | 93 | 53 | Upper tiers, first 70 ms: 7% computing, 9% sending, 0.2% on disk, 9% stolen, 76% waiting for the segment | Not traced. The origins' machines lost 19% of their CPU time, and up to 38% |
-| A shield holds it | | 30 | 66 | 100 | 143 | 77 | The same | Waiting for the origin, which explains all but 10 to 26 ms up to the 99% |
+| A shield holds it | | 30 | 66 | 100 | 143 | 77 | The same | Waiting for the origin, which explains all but at most 26 ms up to the 99% |
 | A regional holds it | | 38 | 81 | 123 | 198 | 117 | The same | Waiting for the shield. Single machines lost up to 64% |
 | An edge holds it | | 66 | 107 | 196 | 497 | 390 | Edge machines, first 50 ms: 90% waiting for the segment | Not traced. Seven edges changed their parent without an injected fault |
 | **A viewer has it** | **100** | **336** | **606** | **852** | **2,494** | **1,888** | Edge machines, 70 to 610 ms: 35% computing, 40% sending and receiving, 0% on disk, 11% stolen, 14% idle | Slower machines, not more work. The tenth of the machines with the worst p99 lost 20% of their CPU time and carried 16 Gbit/s; the best half lost 7% and carried 20. The last viewer was moved from an edge that lost 39% to one that lost 37% |
@@ -89,4 +89,4 @@ Each row is one run of fa02bb6 on 28 machines, whose edge machines lost 6 to 12%
 
 In the first two rows the viewers' own CPU time grows with the audience and takes it from the edges, so an edge's capacity falls as it fills. The runs do not separate that from a fault of admission.
 
-**Failed runs.** The hang of the writer was also tried with 1.2 million viewers. The signal went to the wrong process, and connections between load generators broke, so about 40,000 viewers never joined. That run gave no result, and was not repeated.
+**Failed runs.** The hang of the writer was also tried with 1.2 million viewers. The signal went to the wrong process. Connections between load generators also broke, and about 40,000 viewers never joined. That run gave no result, and was not repeated.

@@ -6,9 +6,9 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/publisher/sequencer"
 	"github.com/segrelay/segrelay/internal/publisher/spool"
 	"github.com/segrelay/segrelay/internal/replication/protocol"
+	"github.com/segrelay/segrelay/internal/sequencer"
 )
 
 // waitUntil polls isSatisfied, and returns false if ctx ends first.

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/ingest/packager"
-	"github.com/segrelay/segrelay/internal/publisher/sequencer"
 	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/sequencer"
 )
 
 const problemUpdateInterval = 250 * time.Millisecond

@@ -3,7 +3,7 @@ package publisher
 import (
 	"time"
 
-	"github.com/segrelay/segrelay/internal/publisher/sequencer"
+	"github.com/segrelay/segrelay/internal/sequencer"
 )
 
 // Input is an ingest adapter's access to one stream, for one request or connection. The adapter authorizes its

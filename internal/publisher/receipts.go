@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/ingest/hlspush"
-	"github.com/segrelay/segrelay/internal/publisher/sequencer"
+	"github.com/segrelay/segrelay/internal/sequencer"
 	"github.com/segrelay/segrelay/internal/wakeup"
 )
 

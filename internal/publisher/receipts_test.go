@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/publisher/sequencer"
+	"github.com/segrelay/segrelay/internal/sequencer"
 )
 
 func TestBlockedReceiptWriteDelaysAPartByLessThanTheLeaseAllows(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"reflect"
 	"testing"
 
-	"github.com/segrelay/segrelay/internal/publisher/sequencer"
 	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/sequencer"
 )
 
 func TestPartsOfOneSegmentArePublishedTogether(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/budget"
-	"github.com/segrelay/segrelay/internal/publisher/sequencer"
+	"github.com/segrelay/segrelay/internal/sequencer"
 )
 
 // admitMedia sees all media that an adapter appends, also on the standby. The caller holds s.mu.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/publisher/sequencer"
+	"github.com/segrelay/segrelay/internal/sequencer"
 )
 
 // emitSource appends the paired segments of owner to the sequencer, in the encoder's order.

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/publisher/sequencer"
 	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/sequencer"
 )
 
 const firstMSN = 1000

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/playlist"
-	"github.com/segrelay/segrelay/internal/publisher/sequencer"
+	"github.com/segrelay/segrelay/internal/sequencer"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/playlist"
-	"github.com/segrelay/segrelay/internal/publisher/sequencer"
+	"github.com/segrelay/segrelay/internal/sequencer"
 )
 
 // When ffmpeg cannot upload a segment, it discards the keyframe at which it cut, extends the segment, and tries again

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/publisher/sequencer"
+	"github.com/segrelay/segrelay/internal/sequencer"
 )
 
 // Two encoder processes may upload under the same names at once. The second looks like a restart until the first lists

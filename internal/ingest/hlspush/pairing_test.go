@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/publisher/sequencer"
+	"github.com/segrelay/segrelay/internal/sequencer"
 )
 
 func TestRegularUploadsAreSealedWithoutDelay(t *testing.T) {

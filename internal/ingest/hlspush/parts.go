@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/playlist"
-	"github.com/segrelay/segrelay/internal/publisher/sequencer"
+	"github.com/segrelay/segrelay/internal/sequencer"
 )
 
 // The parts of the segment at a history's floor are appended as they arrive. The segment still passes through pairing,

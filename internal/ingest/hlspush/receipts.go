@@ -3,8 +3,8 @@ package hlspush
 import (
 	"slices"
 
-	"github.com/segrelay/segrelay/internal/publisher/sequencer"
 	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/sequencer"
 )
 
 // ListReceipts returns the uploads that the adapter has neither appended nor reported, except those that a snapshot keeps.

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/publisher/sequencer"
 	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/sequencer"
 )
 
 // An encoder process sends its initialization sections, keys and multivariant playlist once, under the names

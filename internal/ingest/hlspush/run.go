@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/publisher/sequencer"
+	"github.com/segrelay/segrelay/internal/sequencer"
 )
 
 // discoveryDelay is how long the first segments wait for a multivariant playlist, which ffmpeg sends after them,

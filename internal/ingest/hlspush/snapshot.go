@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/publisher/sequencer"
 	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/sequencer"
 )
 
 // Snapshot holds what an encoder sends only once, so that a publisher can restart under it.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/publisher/sequencer"
+	"github.com/segrelay/segrelay/internal/sequencer"
 	"github.com/segrelay/segrelay/internal/testutil"
 )
 

@@ -3,7 +3,7 @@ package packager
 import (
 	"time"
 
-	"github.com/segrelay/segrelay/internal/publisher/sequencer"
+	"github.com/segrelay/segrelay/internal/sequencer"
 )
 
 const (

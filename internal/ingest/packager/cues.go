@@ -8,7 +8,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/ingest/scte35"
 	"github.com/segrelay/segrelay/internal/playlist"
-	"github.com/segrelay/segrelay/internal/publisher/sequencer"
+	"github.com/segrelay/segrelay/internal/sequencer"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/publisher/sequencer"
 	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/sequencer"
 )
 
 // formatLookahead is how long after a keyframe a new audio format may start and still apply to that keyframe's segment.

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/ingest/packager"
-	"github.com/segrelay/segrelay/internal/publisher/sequencer"
 	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/sequencer"
 )
 
 func TestConnectionThatJoinsAnEndedLadderRestartsTheStream(t *testing.T) {

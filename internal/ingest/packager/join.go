@@ -10,7 +10,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
-	"github.com/segrelay/segrelay/internal/publisher/sequencer"
+	"github.com/segrelay/segrelay/internal/sequencer"
 )
 
 // prerollDuration is the time into which joinParts compresses the video before its start. Players decode those

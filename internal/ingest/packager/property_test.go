@@ -10,7 +10,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/ingest/packager"
 	"github.com/segrelay/segrelay/internal/ingest/packager/packagertest"
-	"github.com/segrelay/segrelay/internal/publisher/sequencer"
+	"github.com/segrelay/segrelay/internal/sequencer"
 	"github.com/segrelay/segrelay/internal/testutil"
 )
 

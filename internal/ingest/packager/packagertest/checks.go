@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/playlist"
-	"github.com/segrelay/segrelay/internal/publisher/sequencer"
+	"github.com/segrelay/segrelay/internal/sequencer"
 )
 
 // CheckParts applies the rules that hold for any input to one rendition. isRegular adds those for input without loss.

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/ingest/packager"
-	"github.com/segrelay/segrelay/internal/publisher/sequencer"
 	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/sequencer"
 	"github.com/segrelay/segrelay/internal/testutil"
 )
 

@@ -2,7 +2,7 @@
 
 // Command roofline sends an edge's encrypted bytes with as little other work as possible, to bound what
 // tuning an edge can gain. It has only HTTP/1.1 over TLS, and no sessions, timeouts, priorities or limits.
-// Its flags select the variants of journal/roofline.md.
+// Its flags select the variants of journal/design/transport/roofline.md.
 package main
 
 import (

@@ -164,7 +164,7 @@ func (c *hostCommand) prepareRun() (*hostRun, error) {
 			node.DataDirectory, node.LogPath = filepath.Join(directory, node.Name), filepath.Join(directory, node.Name+".log")
 			node.Environment = append(node.Environment, fmt.Sprint("GOMAXPROCS=", run.host.countCoresPerNode()), "SSL_CERT_FILE="+string(settings.Viewer.TLSCert))
 			if node.Tier == config.TierEdge {
-				// An edge and its generators then do not preempt each other at every wake-up (journal/scale.md).
+				// An edge and its generators then do not preempt each other at every wake-up (journal/design/testing/scale.md).
 				node.CommandPrefix = []string{"chrt", "--batch", "0"}
 			}
 			monitored := newMonitoredNode(node, len(p.Phases))

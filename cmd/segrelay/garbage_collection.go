@@ -33,7 +33,7 @@ func (t gcTuner) adjustGCPercent() {
 }
 
 // computeGCPercent lets the heap grow by scannedBytes, since the rest of it is segment bodies, which cost a collection nothing. It allows more
-// while allocationRate, in bytes a second, is high: a TLS join allocates 95 kB, and every collection delays the event loops (journal/large-edge.md).
+// while allocationRate, in bytes a second, is high: a TLS join allocates 95 kB, and every collection delays the event loops (journal/design/transport/large-edge.md).
 func computeGCPercent(scannedBytes, liveBytes, allocationRate float64) int {
 	growthBytes := min(max(allocationRate*collectionInterval.Seconds(), scannedBytes), maxGrowthFactor*scannedBytes)
 	return int(min(max(100*growthBytes/max(liveBytes, 1), minGCPercent), maxGCPercent))

@@ -11,7 +11,7 @@ import (
 const (
 	kernelTimerSlack = 50 * time.Microsecond
 	// nodeTimerSlack is how late the kernel may fire a node's timers. The Go runtime's monitor thread asks for one every
-	// 20 µs after each wake-up, which is a quarter of a relay's CPU time. See journal/hop-cost.md.
+	// 20 µs after each wake-up, which is a quarter of a relay's CPU time. See journal/design/tree/hop-cost.md.
 	nodeTimerSlack = time.Millisecond
 )
 

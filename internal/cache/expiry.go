@@ -10,7 +10,7 @@ import (
 // While a live rendition receives nothing, its oldest playlist entry expires once per expiry interval,
 // so that the playlist still changes. An expired segment stays fetchable. Every tier counts, and adopts
 // its parents' count, so an edge that starts during or after an outage lists what the others list.
-// See journal/encoder-outage.md.
+// See journal/design/players/encoder-outage.md.
 const (
 	// expiryTargetDurations is the expiry interval. ExoPlayer ends playback when a playlist is unchanged
 	// for 3.5 target durations, and reloads it when a blocking reload has timed out after 3.

@@ -9,7 +9,7 @@ import (
 
 // A rendition holds the parts of one open segment, the one after its head, and never withdraws them. They are replaced
 // only by a segment that contains them all. If a writer gives that MSN to any other record, it has not seen those parts.
-// The rendition then closes the segment itself, and is on the other side of a fork. See journal/parts.md.
+// The rendition then closes the segment itself, and is on the other side of a fork. See journal/design/tree/parts.md.
 
 // PartFile is a fetchable part, of the open segment or of a held one.
 type PartFile struct {

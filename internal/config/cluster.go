@@ -39,7 +39,7 @@ type Cluster struct {
 	DrainTimeout time.Duration `yaml:"drain_timeout"`
 	// CutThrough makes relays forward a segment while it arrives. It lowers the delay by 2 to 14 ms.
 	// It is off because it leaves the p99 at full scale unchanged, costs a tenth more CPU, and sends children bytes that
-	// are not yet verified. Turn it on where a hop's transfer takes 100 ms or more. See journal/hop-delay.md.
+	// are not yet verified. Turn it on where a hop's transfer takes 100 ms or more. See journal/design/tree/hop-delay.md.
 	CutThrough bool    `yaml:"cut_through"`
 	Window     Window  `yaml:"window"`
 	Ingest     Ingest  `yaml:"ingest"`

@@ -27,7 +27,7 @@ type Viewer struct {
 	ReloadTimeout float64 `yaml:"reload_timeout"`
 	// FailReloadOnTimeout answers every client with 503 after ReloadTimeout. It is off because Shaka Player and
 	// video.js then move to their backup edge and a lower rendition during an encoder outage. Turn it on, with
-	// ReloadTimeout 3, for a conformance validator that runs in a browser. See journal/encoder-outage.md.
+	// ReloadTimeout 3, for a conformance validator that runs in a browser. See journal/design/players/encoder-outage.md.
 	FailReloadOnTimeout bool `yaml:"fail_reload_on_timeout"`
 
 	// The remaining keys are the transport.Options of the same names, and apply at start. Zero is the default.

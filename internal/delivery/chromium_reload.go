@@ -10,7 +10,7 @@ import (
 )
 
 // When Chromium's player starts or resumes playback with every listed segment loaded, it reloads the variant and then the audio,
-// and loads one new segment of each. No request tells those reloads from the periodic ones. See journal/chromium-resume.md.
+// and loads one new segment of each. No request tells those reloads from the periodic ones. See journal/design/players/chromium-resume.md.
 
 // holdChromiumReload returns true, and a result that holds request, while a resume after the response could end playback.
 func holdChromiumReload(request *transport.Request, viewer *session.Session, reload *reload, now time.Time) (transport.Result, bool) {

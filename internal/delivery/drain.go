@@ -13,7 +13,7 @@ import (
 )
 
 // A draining edge redirects media playlists, but most players ask it again on every reload. Each is moved
-// for good by what it reacts to. See journal/single-host-players.md.
+// for good by what it reacts to. See journal/design/players/single-host-players.md.
 const (
 	// Every player is redirected for redirectPeriod, or for reloadMargin more than the longest target duration. Scripts in
 	// a browser then fail over when the listener closes.
@@ -85,7 +85,7 @@ type (
 
 // waitForSegmentStart holds the steering request that moves a player off a draining edge until half a part after the
 // first part of a segment is listed, if stream has parts. hls.js and video.js freeze if they change their pathway
-// later in a segment, or while they append a part. See journal/takeover.md.
+// later in a segment, or while they append a part. See journal/design/players/takeover.md.
 func (h *Handler) waitForSegmentStart(request *transport.Request, stream string, now time.Time) (result transport.Result, isHeld bool) {
 	deadline, multivariant := request.ReceivedAt.Add(extendedHoldTime), findMultivariant(h.options.Store.Stream(stream))
 	if multivariant == nil || !now.Before(deadline) || request.State == (segmentStarted{}) {

@@ -32,7 +32,7 @@ const (
 )
 
 // scriptWindow is the playlist with parts for a browser's script. It is short, because Shaka Player and hls.js return to
-// the live edge by default only when their position is no longer listed. See journal/latency-recovery.md.
+// the live edge by default only when their position is no longer listed. See journal/design/players/latency-recovery.md.
 type scriptWindow struct {
 	handler *Handler
 	listed  *cache.PartWindow

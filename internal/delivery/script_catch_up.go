@@ -10,7 +10,7 @@ import (
 )
 
 // Default Shaka Player waits 11 s for a silent edge before it repeats its reload on the backup. It then returns to the
-// live edge only if its position is no longer listed. See journal/silent-edge.md.
+// live edge only if its position is no longer listed. See journal/design/players/silent-edge.md.
 
 // maxDelayMultiple is the delay that P5 permits, in target durations.
 const maxDelayMultiple = 6

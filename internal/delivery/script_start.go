@@ -16,7 +16,7 @@ import (
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
-// A browser's script shows its first frame sooner if its playlists offer nothing that it would load first. See journal/startup.md.
+// A browser's script shows its first frame sooner if its playlists offer nothing that it would load first. See journal/design/players/startup.md.
 
 // fromParameter, in the URI of a variant's playlist, is the first MSN that the playlist lists, or in a playlist with
 // parts the first MSN whose parts it lists. It is in the URI so that every edge continues the same playlist.

@@ -13,7 +13,7 @@ import (
 
 // When steering moves hls.js off a hung edge, a segment request that is in progress there waits for its
 // timeout of 10 s or more. Only a change of variant aborts it. So the new edge answers one reload with an
-// error if the player reloads as hls.js does but requests no segment. See journal/stalled-request.md.
+// error if the player reloads as hls.js does but requests no segment. See journal/design/players/stalled-request.md.
 const (
 	// maxImmediateReloadDelay separates hls.js, which sends a blocking reload as soon as it has its first playlist,
 	// from Shaka Player and video.js, which wait for a target duration.

@@ -81,7 +81,7 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 		holdTime = extendedHoldTime
 	}
 	// Just after a move, video.js may exclude its new pathway for one TTL. An immediate answer would fall within that
-	// time and return it to the failed edge. See journal/n320-videojs-stops-its-audio-loader.md.
+	// time and return it to the failed edge. See journal/bugs/players/n320-videojs-stops-its-audio-loader.md.
 	hasLeftFailedEdge := isScriptOfParts && hasPathway && !isShaka && playsFromHere && exists && !isOtherHealthy
 	if deadline := request.ReceivedAt.Add(holdTime); isHealthy && (!prefersSelf || hasLeftFailedEdge) && now.Before(deadline) {
 		return transport.Result{Wait: changed, Deadline: deadline}

@@ -11,7 +11,7 @@ import (
 )
 
 // GStreamer applies the timestamps of an fMP4 discontinuity only when it starts or loses its position, and otherwise freezes for as
-// long as they jumped. It loses its position if its playlist skips a segment. See journal/k23-native-players-at-discontinuities.md.
+// long as they jumped. It loses its position if its playlist skips a segment. See journal/bugs/players/k23-native-players-at-discontinuities.md.
 
 // minJumpDurationCount is the size of a jump, in segment durations, from which the freeze is longer than the wait for the next playlist.
 const minJumpDurationCount = minGStreamerSegmentCount + 4

@@ -8,7 +8,7 @@ import (
 // A new writer or a discontinuity withdraws the preload hint. Shaka Player avoids an edge for 60 s after any error
 // status, so a script gets 204 for that hint. Shaka Player then continues with the next index in its list of the segment's
 // parts and hints. A script's playlist therefore keeps a withdrawn hint at index 0, or the player would skip the
-// keyframe. See playlist.PartOptions.KeepsWithdrawnHints and journal/takeover.md.
+// keyframe. See playlist.PartOptions.KeepsWithdrawnHints and journal/design/players/takeover.md.
 
 // getAwaitedPartIndex returns the index of the part that ends the blocking reload request. Shaka Player and video.js count a
 // withdrawn hint in _HLS_part and hls.js does not, so in such a segment a script's reload that has waited needs one part less.

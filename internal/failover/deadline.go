@@ -15,7 +15,7 @@ const (
 	deadlinesPerRecord = 4
 	// roundTripsPerDeadline covers a request and TCP's slow start.
 	roundTripsPerDeadline = 5
-	// schedulingDelaysPerDeadline covers the times that a record waits for a CPU on one hop. See journal/failover-by-progress.md.
+	// schedulingDelaysPerDeadline covers the times that a record waits for a CPU on one hop. See journal/design/tree/failover-by-progress.md.
 	schedulingDelaysPerDeadline = 8
 	// maxSchedulingDelayRatio is how far the scheduling delays of equally busy machines differ.
 	maxSchedulingDelayRatio = 4

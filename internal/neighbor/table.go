@@ -4,7 +4,7 @@
 // The two edges therefore copy each other's lists of connections, and when an address arrives or leaves, each
 // sends a probe on the connections of the address's previous holder. The viewer's TCP answers with an
 // acknowledgement, and the kernel of the present holder answers that with a reset. A probe does nothing to a
-// connection whose packets still reach its own machine. See journal/address-takeover.md.
+// connection whose packets still reach its own machine. See journal/design/players/address-takeover.md.
 package neighbor
 
 import (

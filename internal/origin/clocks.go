@@ -14,7 +14,7 @@ const (
 )
 
 // publisherClocks estimates the clock of each publisher process from its reports. A new writer needs that to read the
-// times in the previous writer's records. See journal/takeover.md.
+// times in the previous writer's records. See journal/design/players/takeover.md.
 type publisherClocks map[string]publisherClock
 
 type publisherClock struct {

@@ -22,7 +22,7 @@ const (
 	connectTimeout        = 3 * time.Second
 	unacknowledgedTimeout = 4 * time.Second
 	// processTimeout bounds the wait for the other end's process, in a TLS handshake or for a ping. A shorter one
-	// would make all children of a node that lacks CPU time repeat their handshakes. See journal/overload.md.
+	// would make all children of a node that lacks CPU time repeat their handshakes. See journal/design/tree/overload.md.
 	processTimeout = 20 * time.Second
 	// pingInterval is the silence after which either end sends a ping.
 	pingInterval = 2 * time.Second

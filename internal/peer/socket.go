@@ -23,7 +23,7 @@ const (
 var batchPool = sync.Pool{New: func() any { return new(make([]byte, 0, maxBatchSize+2*fullRecordSize)) }}
 
 // burstConn tunes a socket for one burst a second: it joins consecutive full TLS records into one system
-// call, and restarts BBR between bursts. See journal/hop-delay.md.
+// call, and restarts BBR between bursts. See journal/design/tree/hop-delay.md.
 type burstConn struct {
 	net.Conn
 	mu                   sync.Mutex

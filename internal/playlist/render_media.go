@@ -51,7 +51,7 @@ func GetTargetDuration(segments []*segment.Segment) int {
 }
 
 // CapDuration returns the EXTINF of listed: its duration, or the longest that rounds to its target
-// duration. The target duration must not change (section 6.2.1). See journal/encoder-outage.md.
+// duration. The target duration must not change (section 6.2.1). See journal/design/players/encoder-outage.md.
 func CapDuration(listed *segment.Segment) time.Duration {
 	if targetDuration := max(listed.TargetDuration, 1); RoundToSeconds(listed.Duration) > targetDuration {
 		return time.Duration(targetDuration)*time.Second + 499*time.Millisecond
@@ -124,7 +124,7 @@ func CountSegmentsBefore(segments []*segment.Segment, targetDurationCount int) i
 }
 
 // countSkippable stops at the first discontinuity. video.js does not count a skipped one, takes the next segment for
-// another timeline, and can lose its video. See journal/takeover.md.
+// another timeline, and can lose its video. See journal/design/players/takeover.md.
 func countSkippable(segments []*segment.Segment) int {
 	count := CountSegmentsBefore(segments, skipBoundaryMultiple)
 	if index := slices.IndexFunc(segments[:count], func(listed *segment.Segment) bool {

@@ -87,7 +87,7 @@ func GetPartTarget(segments []*segment.Segment, open segment.OpenSegment) (targe
 
 // ComputePartHoldBack returns the least PART-HOLD-BACK for a playlist that lists segments and open. isSwitchable is true
 // for one of several variants. A player that switches loads the new variant from its last keyframe, and Chromium
-// freezes until the next one if it has already decoded that position. See journal/part-hold-back.md.
+// freezes until the next one if it has already decoded that position. See journal/design/players/part-hold-back.md.
 func ComputePartHoldBack(segments []*segment.Segment, open segment.OpenSegment, isSwitchable bool) time.Duration {
 	holdBack := ComputeMinPartHoldBack(GetPartTarget(segments, open))
 	if count := len(segments); count > 0 && segments[count-1].SwitchHoldBack > 0 {

@@ -19,7 +19,7 @@ import (
 
 // An upload can wait in memory for its playlist, for other renditions, or for the disk. Before it is answered, its
 // receipt is written to the stream's receipt file. The next process reports each receipt that the spool lacks.
-// See journal/crash-receipts.md.
+// See journal/design/ingest/crash-receipts.md.
 
 const (
 	receiptSuffix = ".json"

@@ -202,7 +202,7 @@ func (s *stream) finishUploadPresence() {
 }
 
 // waitUntilClosable delays the last part of a closed connection until players have appended the previous one. hls.js
-// stops loading for over 2 s if a segment ends while it appends the part before the last. See journal/takeover.md.
+// stops loading for over 2 s if a segment ends while it appends the part before the last. See journal/design/players/takeover.md.
 func (s *stream) waitUntilClosable() {
 	s.mu.Lock()
 	closableAt := s.closableAt

@@ -4,7 +4,7 @@
 // A Table on every node carries each edge's Load to the other edges of its zone, and one summary of each zone
 // to all edges. A Router chooses from a snapshot of them. The figures are about half a second old, so a choice
 // is only a proposal: the chosen edge admits the viewer or forwards it (see Via).
-// docs/routing.md states the model, and journal/routing-by-zone.md compares the alternatives.
+// docs/routing.md states the model, and journal/design/capacity/routing-by-zone.md compares the alternatives.
 package routing
 
 import (

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Outage is the end of a segment's listed duration for which its body has no samples. See journal/outage-segment.md.
+// Outage is the end of a segment's listed duration for which its body has no samples. See journal/design/ingest/outage-segment.md.
 type Outage struct {
 	Duration     time.Duration
 	HasLostVideo bool

@@ -10,7 +10,7 @@ import (
 
 // A new writer continues from its backlog at the media time up to which the previous one has shown the event. A later
 // start would empty the viewers' buffers, and an earlier one adds to their latency. Media that cannot start there
-// starts at the beginning of that segment. See journal/takeover.md.
+// starts at the beginning of that segment. See journal/design/players/takeover.md.
 
 const (
 	// maxTakeoverIntervals is the lateness of a rendition, in segment intervals, at which a writer's lease ends.

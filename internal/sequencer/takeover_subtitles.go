@@ -8,7 +8,7 @@ import (
 )
 
 // Subtitles are small, so on a congested link a writer publishes them ahead of its video. Separate audio gets ahead too if
-// the video stops first. The next writer resumes both after those records, instead of at the video's time. See journal/starved-writer.md.
+// the video stops first. The next writer resumes both after those records, instead of at the video's time. See journal/design/players/starved-writer.md.
 
 // locatePublishedEnd returns the media time of run up to which the writer of epoch has published every track of selectedType, or
 // nil unless that follows start. start is the media time at which the video resumes, and leading the video's queue.

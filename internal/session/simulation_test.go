@@ -27,7 +27,7 @@ var (
 )
 
 // runSeeds runs simulate as a subtest for seedCount seeds. SEGRELAY_SEED_FACTOR multiplies that for a
-// sweep, whose failure rates are in journal/reservations.md.
+// sweep, whose failure rates are in journal/design/capacity/reservations.md.
 func runSeeds(t *testing.T, name string, seedCount uint64, simulate func(*testing.T, *simulatedEdge)) {
 	if factor, err := strconv.ParseUint(os.Getenv("SEGRELAY_SEED_FACTOR"), 10, 32); err == nil {
 		seedCount *= factor

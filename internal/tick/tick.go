@@ -1,6 +1,6 @@
 // Package tick aligns periodic work to multiples of its interval on the wall clock. A node's timers, and
 // the heartbeats of parents with a similar clock, then share one wake-up of the process instead of
-// each causing one. Only the cost depends on the clocks. See journal/idle-cost.md.
+// each causing one. Only the cost depends on the clocks. See journal/design/tree/idle-cost.md.
 package tick
 
 import (

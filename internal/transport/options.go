@@ -20,7 +20,7 @@ const (
 	// EngineEpoll is event loops with zero-copy sending. Listen fails where it is unavailable.
 	EngineEpoll Engine = "epoll"
 	// EnginePortable is net/http. It is the fallback outside Linux and costs 2 to 3 times the CPU
-	// per viewer (journal/event-loop.md). Select it to rule out a fault in EngineEpoll.
+	// per viewer (journal/design/transport/event-loop.md). Select it to rule out a fault in EngineEpoll.
 	EnginePortable Engine = "portable"
 )
 
@@ -62,7 +62,7 @@ type Options struct {
 	// without pacing for the others. EnginePortable uses the system's.
 	CongestionControl string
 	// MaxPacingRate limits each connection to this many bytes a second on Linux. 0 is no limit, and the
-	// default: a limit only raised the delay (journal/congestion-control.md). Set it to protect a
+	// default: a limit only raised the delay (journal/design/transport/congestion-control.md). Set it to protect a
 	// shallow queue on the path.
 	MaxPacingRate int
 	// MaxUnsentBytes bounds what one socket holds that TCP has not yet transmitted, on Linux.

@@ -1,6 +1,6 @@
 // Package watchdog kills an edge whose event loops have hung, so that the kernel closes its viewers'
 // connections. The edge sends heartbeats to a child process, which outlives a SIGSTOP or a deadlock of
-// the edge. See journal/silent-edge.md.
+// the edge. See journal/design/players/silent-edge.md.
 package watchdog
 
 import "time"

@@ -19,7 +19,7 @@ import (
 
 // ExoPlayer needs Android, so the tests run a model of the rules under which media3 1.8 to 1.11 ends
 // playback with default settings. The model decodes nothing and ignores content steering, as versions
-// before 1.11 do. See journal/exoplayer.md.
+// before 1.11 do. See journal/design/players/exoplayer.md.
 const (
 	// exoStuckTargetDurations is the age at which a reload that is not newer ends playback.
 	exoStuckTargetDurations = 3.5

@@ -112,7 +112,7 @@ func checkLatencyRecovery(t *testing.T, fault string, ladder []cameraRendition) 
 	}
 }
 
-// computeRecoveredLatency returns the greatest latency that kind may keep after a freeze. See journal/latency-recovery.md.
+// computeRecoveredLatency returns the greatest latency that kind may keep after a freeze. See journal/design/players/latency-recovery.md.
 func computeRecoveredLatency(kind player, fault string, baseline time.Duration, renditionCount int) time.Duration {
 	target := time.Second
 	if renditionCount > 1 {

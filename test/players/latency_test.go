@@ -83,7 +83,7 @@ func TestLatencyOfALadderWithRenditionSwitches(t *testing.T) {
 				}
 			}
 			if maxLatency <= time.Second {
-				// Shaka Player can pause its reloads for 1 s at a switch, so it is only reported. See journal/part-hold-back.md.
+				// Shaka Player can pause its reloads for 1 s at a switch, so it is only reported. See journal/design/players/part-hold-back.md.
 				t.Logf("result: %-26s %v", viewers[0].player.name, measureScreen(t, viewers[0], startTime))
 				viewers = viewers[1:]
 			}
@@ -141,7 +141,7 @@ func TestDefaultHLSJSLoadsALastPartThatIsListedDuringAnAppend(t *testing.T) {
 	}
 }
 
-// TestLatencyByPartDuration supplies the figures of journal/part-duration.md.
+// TestLatencyByPartDuration supplies the figures of journal/design/players/part-duration.md.
 func TestLatencyByPartDuration(t *testing.T) {
 	testutil.RequireLongMode(t)
 	for _, milliseconds := range []time.Duration{100, 200, 333, 500} {

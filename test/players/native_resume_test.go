@@ -15,7 +15,7 @@ import (
 )
 
 // TestChromiumResumesAfterShortPause pauses just after a reload, so that the reload on resume precedes the next segment.
-// The start of playback takes the same code path in Chromium. See journal/chromium-resume.md.
+// The start of playback takes the same code path in Chromium. See journal/design/players/chromium-resume.md.
 func TestChromiumResumesAfterShortPause(t *testing.T) {
 	t.Parallel()
 	for name, format := range map[string]streamFormat{"MPEG-TS": {}, "separate audio": {isFragmentedMP4: true, hasSeparateAudio: true}} {

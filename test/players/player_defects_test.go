@@ -71,7 +71,7 @@ func TestVideoJSKeepsItsLanguageWhenItsEdgeCrashes(t *testing.T) {
 	const secondTrack = "videojs.getAllPlayers()[0].audioTracks()[1]"
 	for _, observed := range viewers {
 		browsertest.Evaluate[chromedp.Void](t, observed.tab, "{"+secondTrack+".enabled = true}")
-		browsertest.Evaluate[chromedp.Void](t, observed.tab, // See journal/n320-videojs-stops-its-audio-loader.md.
+		browsertest.Evaluate[chromedp.Void](t, observed.tab, // See journal/bugs/players/n320-videojs-stops-its-audio-loader.md.
 			"void videojs.getAllPlayers()[0].tech(true).on('usage', ({name}) => name.endsWith('download-exclusion') && console.warn(name))")
 	}
 	checkLanguage := func(observed viewer) error {

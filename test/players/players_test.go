@@ -40,7 +40,7 @@ type player struct {
 	// isUnclocked marks a player that decodes segments as fast as they arrive.
 	isUnclocked bool
 	// baselineFreeze is the freeze that the player shows on a plain file server
-	// without any fault. See journal/player-failover.md.
+	// without any fault. See journal/design/players/player-failover.md.
 	baselineFreeze time.Duration
 }
 

@@ -12,6 +12,7 @@ import (
 var (
 	codeBlockPattern   = regexp.MustCompile("(?s)```.*?```")
 	punctuationPattern = regexp.MustCompile(`[^\pL\pN_ -]`)
+	linkPattern        = regexp.MustCompile(`\[([^\]]*)\]\([^)]*\)`)
 )
 
 // listAnchors returns the fragment identifiers that GitHub derives from the headings of markdown.

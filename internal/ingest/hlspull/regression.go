@@ -11,7 +11,7 @@ import (
 
 // An encoder that restarts with the same file names and without dates writes the playlists that a cache may still hold.
 // Other bytes prove the restart. Otherwise time decides: an old copy stands still until a current one replaces it,
-// whereas a restarted encoder lists its next segment. See journal/stale-pull.md.
+// whereas a restarted encoder lists its next segment. See journal/design/ingest/stale-pull.md.
 
 // regression is the first of consecutive playlists that end before the cursor.
 type regression struct {

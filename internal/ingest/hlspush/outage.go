@@ -12,7 +12,7 @@ import (
 // When ffmpeg cannot upload a segment, it discards the keyframe at which it cut, extends the segment, and tries again
 // at the next keyframe. The segment that it uploads after an outage therefore starts with the bytes of its first
 // attempt, which are intact. In audio nothing follows them, because every frame is a keyframe. In video, frames follow
-// that cannot be decoded. See journal/outage-segment.md.
+// that cannot be decoded. See journal/design/ingest/outage-segment.md.
 
 const (
 	transportPacketSize = 188

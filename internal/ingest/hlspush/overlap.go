@@ -13,7 +13,7 @@ import (
 )
 
 // Two encoder processes may upload under the same names at once. The second looks like a restart until the first lists
-// its next segment. The first then gets its own files back, and keeps the source. See journal/n14-overlapping-encoders.md.
+// its next segment. The first then gets its own files back, and keeps the source. See journal/bugs/ingest/n14-overlapping-encoders.md.
 
 const (
 	// maxSupersededCount bounds source.superseded.

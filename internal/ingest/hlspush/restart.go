@@ -10,7 +10,7 @@ import (
 // A listing that does not advance is either a delayed upload or the first after
 // a restart with the same names and numbers, and its text can be the same in
 // both cases. Only a restart also uploads the bodies again, so bodies decide.
-// See journal/encoder-restart.md.
+// See journal/design/ingest/encoder-restart.md.
 type comparison struct {
 	listedCount int
 	// advances and regresses compare the last numbers.

@@ -14,7 +14,7 @@ import (
 
 // An encoder process sends its initialization sections, keys and multivariant playlist once, under the names
 // that the previous process used. A restored copy therefore applies only to an encoder process that was already
-// running when the copy was last known to be current. See journal/restored-resources.md.
+// running when the copy was last known to be current. See journal/design/ingest/restored-resources.md.
 
 const (
 	// observationInterval is the period at which Snapshot.ObservedAt is persisted while an encoder uploads.

@@ -63,7 +63,7 @@ func findCaptionServices(blocks []byte) (services uint64) {
 }
 
 // buildCaptionGroup declares the channels that variants have carried, and always CC1. A player reads the multivariant
-// playlist once, and shows no captions of a channel that was undeclared then. See journal/part-hold-back.md.
+// playlist once, and shows no captions of a channel that was undeclared then. See journal/design/players/part-hold-back.md.
 // Captions do not name their language. By convention the first channel has audioLanguage, which may be "und".
 func buildCaptionGroup(variants []*rendition, audioLanguage string) (entries []segment.MultivariantEntry) {
 	channels := captionChannels{cea608: 1}

@@ -133,7 +133,7 @@ func (r *rendition) cutAtMissedBoundaries(limit, holeEnd time.Duration) {
 //
 // Chromium never leaves a hole in the video if it reaches it before the pictures after it have arrived. The last picture
 // therefore declares a long duration, which costs no frame. If that is too late or has run out, segments repeat the
-// last keyframe, and the video resumes at its next one. See journal/independent-tracks.md.
+// last keyframe, and the video resumes at its next one. See journal/design/ingest/independent-tracks.md.
 func (r *rendition) advanceWithoutVideo(end time.Duration, now time.Time) {
 	if r.firstPTS == 0 || end <= max(r.newest.dts, r.cutter.open.start) {
 		return

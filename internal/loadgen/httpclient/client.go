@@ -1,7 +1,7 @@
 // Package httpclient is the HTTP client of one simulated viewer. It sends one
 // GET at a time over HTTP/1.1 or HTTP/2 on the calling goroutine and passes
 // each body to a Sink without retaining it, which costs a fraction of the CPU
-// time of net/http (journal/load-generator.md).
+// time of net/http (journal/design/testing/load-generator.md).
 package httpclient
 
 import (

@@ -8,7 +8,7 @@ import (
 )
 
 // The timeouts of players with default settings, for every kind of request and whether or not there is a backup.
-// journal/viewer-timeouts.md lists each player's values.
+// journal/design/testing/viewer-timeouts.md lists each player's values.
 const (
 	// defaultIdleTimeout is maxTimeToFirstByteMs of hls.js 1.7 and connectionTimeout of Shaka Player 5.3.
 	defaultIdleTimeout = 10 * time.Second

@@ -1,5 +1,5 @@
 // Package lease decides whether a source of media keeps up with a monotonic clock. An origin applies it to what
-// the writer delivers, and a publisher to what its encoder supplies. It does no I/O. See journal/lease.md.
+// the writer delivers, and a publisher to what its encoder supplies. It does no I/O. See journal/design/storage/lease.md.
 //
 // Each audio or video segment renews the lease by its duration. A period is a rendition's median segment duration.
 // The lease expires when no rendition is renewed for silencePeriods, or one rendition's deficit reaches

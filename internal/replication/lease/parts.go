@@ -4,7 +4,7 @@ import "time"
 
 // A viewer of parts has less than one segment in its buffer, so the lease of a source of parts also expires when its
 // next part is one part duration later than any recent one, and the claimant has had a part since that one was due.
-// See journal/takeover.md and journal/starved-writer.md.
+// See journal/design/players/takeover.md and journal/design/players/starved-writer.md.
 
 // partMeter measures the intervals between the parts of all renditions together. The zero value has seen no part.
 type partMeter struct {

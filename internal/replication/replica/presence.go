@@ -3,7 +3,7 @@ package replica
 import "time"
 
 // A publisher keeps one presence request open for each connected encoder, and one for a stream's uploads. When the writer's last one ends, its encoder
-// or its process has stopped, and the standby need not wait for the lease to expire. See journal/latency-recovery.md.
+// or its process has stopped, and the standby need not wait for the lease to expire. See journal/design/players/latency-recovery.md.
 
 // Presence identifies the presence requests of one publisher process for one stream.
 type Presence struct{ Stream, Publisher string }

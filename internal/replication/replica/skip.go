@@ -10,7 +10,7 @@ import (
 )
 
 // An origin that cannot get the previous writer's newest records neither waits for them, which would stop the stream, nor
-// lets the new writer use their MSNs again. Its grant skips those MSNs. See journal/k1-msn-used-twice.md.
+// lets the new writer use their MSNs again. Its grant skips those MSNs. See journal/bugs/storage/k1-msn-used-twice.md.
 
 // maxUnseenDuration covers the media that a writer can deliver elsewhere from its last record on this origin until it
 // learns of its fence. Only in a split network does it deliver more.

@@ -12,7 +12,7 @@ import (
 // Nodes list records before any disk has them, so the only copy of a listed record can be anywhere in the tree. A new
 // writer would give its MSN to another record. But every record came through each tier above its holder. A tier
 // therefore covers the tiers below it if all its nodes answer, and none has restarted since the previous writer was
-// last live. A claim descends the tree to the first such tier, and copies what it finds. See journal/listed-numbers.md.
+// last live. A claim descends the tree to the first such tier, and copies what it finds. See journal/design/storage/listed-numbers.md.
 
 const (
 	// holdersPerRendition bounds the nodes from which a claim copies one rendition. A tier may have thousands.

@@ -9,7 +9,7 @@ import (
 )
 
 // A new writer closes the segments that its predecessor left open. If the grant has no bodies, the origins assemble them,
-// and the writer seals nothing until one has. See journal/n103-open-segments-transferred-twice.md.
+// and the writer seals nothing until one has. See journal/bugs/storage/n103-open-segments-transferred-twice.md.
 
 // ClosureTimeout is the time after which a writer without a confirmed closure claims again, and asks for the bodies.
 const ClosureTimeout = time.Second

@@ -10,7 +10,7 @@ import (
 )
 
 // A writer that was replaced as late although its encoder kept up has a slow link. It counts as behind, so that two slow
-// publishers do not alternate, until a probe shows that the link carries the stream again. See journal/lease.md.
+// publishers do not alternate, until a probe shows that the link carries the stream again. See journal/design/storage/lease.md.
 const (
 	// probeIntervalTimeouts leaves most of a shared link to the present writer.
 	probeIntervalTimeouts = 3

@@ -14,7 +14,7 @@ import (
 // throttlePeriod is short against a round trip, so that a throttled CPU resembles a slower one.
 const throttlePeriod = 3 * time.Millisecond
 
-// slowdownExponent converts the slowdown of a speedMeter to that of an edge. See journal/overload-stalls.md.
+// slowdownExponent converts the slowdown of a speedMeter to that of an edge. See journal/design/capacity/overload-stalls.md.
 const slowdownExponent = 1.3
 
 // throttle withholds CPU time from all other processes with one real-time thread per CPU.

@@ -3,7 +3,7 @@ package eventloop
 import "github.com/segrelay/segrelay/internal/transport/scheduler"
 
 // A loop that loses most of its CPU needs seconds for one burst. This file limits what it has promised by
-// then, serves that in the order in which the viewers would stall, and aborts what it cannot send in time. See journal/slow-edge.md.
+// then, serves that in the order in which the viewers would stall, and aborts what it cannot send in time. See journal/design/capacity/slow-edge.md.
 
 func (l *eventLoop) isOverloaded() bool {
 	return l.now.Sub(l.caughtUpAt) > scheduler.MaxBurstDuration || l.options.IsLate != nil && l.options.IsLate()

@@ -16,7 +16,7 @@ const nearbyRoundTripTime = time.Millisecond
 //
 // On a long path with loss, only BBR sustains a viewer's bitrate. On a path shorter than
 // nearbyRoundTripTime, its timer for each packet nearly doubles the CPU cost. A socket that has ever
-// used BBR keeps that timer, so sockets start without it (journal/congestion-control.md).
+// used BBR keeps that timer, so sockets start without it (journal/design/transport/congestion-control.md).
 func prepareCongestionControl(listenerFD int) (string, error) {
 	if name, isBBR := congestion.FindBBR(listenerFD); isBBR {
 		// If this fails, every peer keeps BBR.

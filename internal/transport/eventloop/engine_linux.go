@@ -103,7 +103,7 @@ func (e *Engine) listLoops() []*eventLoop { return *e.loops.Load() }
 // is refused and tries its next address. If the listener were still open, ffmpeg would spend its only retry on it.
 //
 // The descriptor table also gets its final size, 8 bytes for each descriptor. Each time it doubles, it blocks the
-// loops that accept for an RCU grace period (journal/large-edge.md).
+// loops that accept for an RCU grace period (journal/design/transport/large-edge.md).
 func duplicateListener(listener *net.TCPListener) (int, error) {
 	connectionLimit, err := transport.ReadConnectionLimit()
 	if err != nil {

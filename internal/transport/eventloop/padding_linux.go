@@ -12,7 +12,7 @@ const (
 )
 
 // sendPadding fills the unused congestion window of a new connection, which doubles it before the next request. A slow
-// line gets little the second time, because the first padding still occupies the window. See journal/startup.md.
+// line gets little the second time, because the first padding still occupies the window. See journal/design/players/startup.md.
 func (c *connection) sendPadding() error {
 	if err := c.flushOutput(false); err != nil { // The response must not share a paced burst with the padding.
 		return err

@@ -18,7 +18,7 @@ const (
 // separateFromOtherLoops moves the loop's thread to another core if a running loop shares its own.
 //
 // Linux often wakes two loops on one core and leaves them there for a whole burst while another
-// core is idle, which doubles the delay (journal/event-loop.md). Permanent pinning would instead
+// core is idle, which doubles the delay (journal/design/transport/event-loop.md). Permanent pinning would instead
 // collide with the other processes of a shared machine.
 func (l *eventLoop) separateFromOtherLoops() {
 	core := readCurrentCore()

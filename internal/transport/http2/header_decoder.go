@@ -26,7 +26,7 @@ var staticTable = func() (table [staticEntryCount]headerField) {
 }()
 
 // headerDecoder decodes HPACK (RFC 7541). A browser repeats about 15 fields in each request. Unlike
-// hpack.Decoder, it classifies each once, and does not keep those that no handler reads (journal/cache-misses.md).
+// hpack.Decoder, it classifies each once, and does not keep those that no handler reads (journal/design/transport/cache-misses.md).
 type headerDecoder struct {
 	// dynamicTable lists the oldest entry first.
 	dynamicTable          []headerField

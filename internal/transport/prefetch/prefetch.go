@@ -1,7 +1,7 @@
 // Package prefetch starts loading memory into the processor's cache.
 //
 // The bodies that an edge sends evict a connection's state between any two of its turns. Loading all of
-// that state at once overlaps the cache misses (journal/cache-misses.md).
+// that state at once overlaps the cache misses (journal/design/transport/cache-misses.md).
 package prefetch
 
 import "unsafe"

@@ -1,7 +1,7 @@
 // Package scheduler decides the order of an event loop's work. It does no I/O and reads no clock.
 //
 // Playing viewers are served in order of slack. The other classes divide the time that those leave.
-// journal/order-of-service.md compares the alternatives.
+// journal/design/transport/order-of-service.md compares the alternatives.
 package scheduler
 
 import (

@@ -55,7 +55,7 @@ type Write struct {
 
 // Shaper divides what a distant viewer is sent into bursts. Each burst costs an acknowledgement, and a
 // timer interrupt if the kernel paces it, so they are large and the event loop paces them. A slow line has no
-// time to repair losses, and gets small bursts at the kernel's exact times. See journal/bursts.md.
+// time to repair losses, and gets small bursts at the kernel's exact times. See journal/design/transport/bursts.md.
 type Shaper struct {
 	socket  SocketState
 	line    lineEstimate

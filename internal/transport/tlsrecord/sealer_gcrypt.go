@@ -3,7 +3,7 @@
 package tlsrecord
 
 // The build tag gcrypt selects libgcrypt, whose AES-GCM uses VAES without AVX-512. On such a processor, as AMD's Zen 3, version 1.12 saves
-// a tenth of an event loop's time. It is off by default because it is slower than OpenSSL with AVX-512, and needs a shared library (journal/cipher.md).
+// a tenth of an event loop's time. It is off by default because it is slower than OpenSSL with AVX-512, and needs a shared library (journal/design/transport/cipher.md).
 
 /*
 #cgo LDFLAGS: -lgcrypt

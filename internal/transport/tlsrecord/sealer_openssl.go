@@ -3,7 +3,7 @@
 package tlsrecord
 
 // The build tag openssl selects libcrypto, whose AES-GCM uses VAES from version 3.1. It is off by default
-// because it needs a C compiler. deploy/build.sh sets it. journal/cipher.md has the gain.
+// because it needs a C compiler. deploy/build.sh sets it. journal/design/transport/cipher.md has the gain.
 
 /*
 #cgo LDFLAGS: -lcrypto

@@ -7,5 +7,5 @@
 //
 // The copy goes through a Unix socket, because that yields 32 KiB pipe buffers where write(2),
 // vmsplice(2) and sendfile(2) yield 4 KiB ones, which nearly halves the cost of a send. See
-// journal/send-path.md.
+// journal/design/transport/send-path.md.
 package zerocopy

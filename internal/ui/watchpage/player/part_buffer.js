@@ -1,4 +1,4 @@
-// Corrects two defects in how hls.js buffers parts. See journal/latency-recovery.md.
+// Corrects two defects in how hls.js buffers parts. See journal/design/players/latency-recovery.md.
 
 const DECODE_AHEAD_SECONDS = 0.2;
 

@@ -240,7 +240,7 @@ class PlaybackSession {
       xhrSetup: (request, url) => request.open('GET', removeSharedCmcd(url)),
       backBufferLength: 30,
       liveSyncOnStallIncrease: 0,
-      // 0 selects PART-HOLD-BACK. With a worker, hls.js sometimes skips a segment's last part: see journal/part-duration.md.
+      // 0 selects PART-HOLD-BACK. With a worker, hls.js sometimes skips a segment's last part: see journal/design/players/part-duration.md.
       // 3.5 leaves 2.5 segments in the buffer when one arrives, which outlasts a timeout.
       ...(hasParts ? { liveSyncDurationCount: 0, enableWorker: false } : { liveSyncDurationCount: 3.5 }),
       liveMaxLatencyDurationCount: 10,

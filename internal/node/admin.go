@@ -77,7 +77,7 @@ func (n *Node) buildSummary() peer.Summary {
 	report, _ := json.Marshal(n.buildReport()) // A Report holds only strings, integers and booleans.
 	return peer.Summary{
 		Name: n.self.Name, ReportedAt: time.Now(), StartedAt: n.startedAt, Positions: peer.BuildPositions(n.store), Status: report,
-		Audience: n.audience.encodeReport(), FinalAudiences: n.peers.ListFinalAudiences(),
+		Audience: n.audience.EncodeReport(), FinalAudiences: n.peers.ListFinalAudiences(),
 	}
 }
 
@@ -106,8 +106,8 @@ func (n *Node) buildReport() *status.Report {
 		}
 	}
 	if n.upstream == nil {
-		report.Ingest, report.SharedSubjects = n.monitor.sampleIngest(time.Now()), *n.audienceCounter.shared.Load()
-		report.RevocationHolders = *n.revocationCopier.holders.Load()
+		report.Ingest, report.SharedSubjects = n.monitor.sampleIngest(time.Now()), n.audience.Counter.ListSharedSubjects()
+		report.RevocationHolders = n.audience.ListRevocationHolders()
 		return &report
 	}
 	report.Parent = n.upstream.Parent()

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -12,6 +13,20 @@ import (
 
 func recordJoin(edge *Node) *audience.Record {
 	return edge.audience.Start(audience.Identity{Token: "token", Stream: "final"}, audience.Arrival{IsJoin: true}, time.Now())
+}
+
+// buildAudiencePath returns the path of one of the files in which node keeps figures and revocations.
+func buildAudiencePath(node *Node, name string) string {
+	return filepath.Join(node.options.DataDirectory, "audience", "v1", name)
+}
+
+// countJoins makes origin count sessionCount sessions of the stream final.
+func countJoins(origin *Node, sessionCount int) {
+	for index := range sessionCount {
+		origin.audience.Start(audience.Identity{Token: fmt.Sprint(index), Stream: "final"}, audience.Arrival{IsJoin: true}, time.Now())
+	}
+	origin.audience.Tick(time.Now())
+	origin.audience.Counter.AddReports()
 }
 
 func TestLastReportOfACrashedEdgeReachesTheOrigin(t *testing.T) {
@@ -34,7 +49,7 @@ func TestLastReportOfACrashedEdgeReachesTheOrigin(t *testing.T) {
 		edge.Close()
 	}
 	testutil.WaitUntil(t, revocationTimeout, func() error {
-		if actual := origin.audienceCounter.copyFigures("final").Summarize("final", time.Time{}).Sessions; actual != crashCount {
+		if actual := origin.audience.Counter.CopyFigures("final").Summarize("final", time.Time{}).Sessions; actual != crashCount {
 			return fmt.Errorf("expected %d sessions, got %d", crashCount, actual)
 		}
 		return nil

@@ -7,9 +7,7 @@ import (
 	"os"
 	"strings"
 	"testing"
-	"time"
 
-	"github.com/segrelay/segrelay/internal/audience"
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/testutil"
 )
@@ -34,21 +32,16 @@ func TestReplacedOriginIsNotReadyWhileItCannotReachTheRunningOrigin(t *testing.T
 	testutil.WaitUntil(t, revocationTimeout, checkBlocked)
 
 	// Figures from its own children must not make it ready after a restart.
-	counter := replaced.audienceCounter
-	counter.mu.Lock()
-	counted := audience.StreamReport{CounterID: "a", Totals: audience.Totals{Sessions: 1}}
-	counter.figures.AddReports([]audience.Report{{Streams: map[string]audience.StreamReport{"final": counted}}}, time.Now())
-	counter.mu.Unlock()
-	counter.hasChanged.Store(true)
+	countJoins(replaced, 1)
 	replaced.Close()
-	if replaced = startNodeInProcess(t, files, "origin-1", directory); len(replaced.audienceCounter.copyFigures("")) == 0 {
+	if replaced = startNodeInProcess(t, files, "origin-1", directory); len(replaced.audience.Counter.CopyFigures("")) == 0 {
 		t.Fatal("expected saved figures after the restart, got none")
 	}
 	testutil.WaitUntil(t, revocationTimeout, checkBlocked)
 	setPeerAddress(holder.self.PeerListen)
 	testutil.Must(t, replaced.Reload())
 	testutil.WaitUntil(t, revocationTimeout, replaced.CheckReady)
-	if _, err := os.Stat(replaced.newStateFile(incompleteFileName, nil).path); !errors.Is(err, fs.ErrNotExist) {
-		t.Errorf("expected no %s after the copy, got %v", incompleteFileName, err)
+	if _, err := os.Stat(buildAudiencePath(replaced, "incomplete.json")); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("expected no incomplete.json after the copy, got %v", err)
 	}
 }

@@ -34,10 +34,10 @@ func TestReleasedHistoryIsKeptAndCopiedButNotRewrittenWithEachChange(t *testing.
 	origin := startNodeInProcess(t, files, "origin-1", directory)
 	recordJoin(origin)
 	origin.audience.Tick(time.Now())
-	origin.audienceCounter.addReports()
+	origin.audience.Counter.AddReports()
 	summarizeStreams := func(node *Node) (summaries []audience.Summary) {
 		for _, stream := range []string{"final", "studio"} {
-			summaries = append(summaries, node.audienceCounter.copyFigures(stream).Summarize(stream, time.Time{}))
+			summaries = append(summaries, node.audience.Counter.CopyFigures(stream).Summarize(stream, time.Time{}))
 		}
 		return summaries
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/url"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/segrelay/segrelay/internal/audiencesync"
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/credentials"
@@ -63,12 +65,10 @@ type Node struct {
 	// misplacedAddresses is nil on a node without a neighbor.
 	misplacedAddresses atomic.Pointer[status.MisplacedAddresses]
 	// isIdleEdge is true for an edge without viewers' connections.
-	isIdleEdge       atomic.Bool
-	loads            *loadExchange
-	monitor          *monitor
-	audience         *audienceRole
-	audienceCounter  *audienceCounter  // nil below the origins
-	revocationCopier *revocationCopier // nil below the origins
+	isIdleEdge atomic.Bool
+	loads      *loadExchange
+	monitor    *monitor
+	audience   *audiencesync.Service
 
 	isDraining atomic.Bool
 	closers    []func()
@@ -109,20 +109,25 @@ func (n *Node) start(cluster *config.Cluster) (err error) {
 	n.loads = newLoadExchange(cluster)
 	n.peers, err = peer.Listen(peer.ServerOptions{
 		Address: n.self.PeerListen, TLS: n.bundle.ServerTLS(), Store: n.store, Registerer: n.registry, Logger: n.logger,
-		OnReported: n.loads.receiveReport, OnChildLost: n.expireChild, ComputeTopicDigests: n.computeTopicDigests,
+		OnReported: n.loads.receiveReport, OnChildLost: n.expireChild,
+		ComputeTopicDigests: func() url.Values { return n.audience.ComputeTopicDigests() },
 	})
 	if err != nil {
 		return err
 	}
 	n.onClose(n.peers.Close)
-	n.audience = n.startAudienceRole()
+	n.audience = audiencesync.Start(audiencesync.Options{
+		Self: n.self, DataDirectory: n.options.DataDirectory, GetCluster: n.cluster.Load, Bundle: n.bundle, Peers: n.peers,
+		Registerer: n.registry, Logger: n.logger,
+	})
+	n.onClose(n.audience.Close)
 
 	if n.self.Tier == config.TierOrigin {
 		if n.origin, err = n.newOriginRole(cluster); err != nil {
 			return err
 		}
-		n.source, n.audienceCounter = n.origin, n.startAudienceCounter()
-		n.revocationCopier = n.startRevocationCopier()
+		n.source = n.origin
+		n.audience.StartOrigin()
 	} else {
 		n.upstream = n.newUpstream(cluster)
 		n.source = n.upstream
@@ -205,7 +210,7 @@ func (n *Node) Drain(ctx context.Context) {
 	var group sync.WaitGroup
 	group.Go(func() {
 		n.viewer.drain(ctx)
-		n.audience.waitForFinalReport(ctx)
+		n.audience.WaitForFinalReport(ctx)
 	})
 	group.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, childDrainTimeout)
@@ -225,17 +230,13 @@ func (n *Node) Close() {
 
 // CheckReady returns nil if the node is caught up and not draining, and otherwise the reason.
 func (n *Node) CheckReady() error {
-	switch state := n.source.State(); {
+	switch state, audienceError := n.source.State(), n.audience.CheckReady(); {
 	case n.isDraining.Load():
 		return errors.New("draining")
 	case state != cache.StateServing:
 		return errors.New(state.String())
-	case n.isLoadingRevocations():
-		return errors.New("loading revocations")
-	case n.isLoadingFigures():
-		return errors.New("copying the audience figures")
-	case n.origin != nil && n.audienceCounter.isCopyBlocked.Load():
-		return errors.New("cannot copy from the other origin, which is running")
+	case audienceError != nil:
+		return audienceError
 	case n.origin != nil:
 		return n.origin.CheckReady()
 	case !n.upstream.IsWarm():

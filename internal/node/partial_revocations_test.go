@@ -32,7 +32,7 @@ func TestRestartedOriginStillWaitsForRevocationsThatWereNotRepeated(t *testing.T
 	waitForRevocationHolders(t, restarted)
 	waitForReason(t, edge, joinPath, "revoked")
 	testutil.WaitUntil(t, revocationTimeout, func() error {
-		if _, err := os.Stat(restarted.audience.revocationFile.marker.path); !errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Stat(buildAudiencePath(restarted, "revocations-incomplete.json")); !errors.Is(err, fs.ErrNotExist) {
 			return errors.New("expected no marker of incomplete revocations after all were repeated")
 		}
 		return nil

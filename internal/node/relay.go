@@ -13,12 +13,12 @@ func (n *Node) newUpstream(cluster *config.Cluster) *upstream.Upstream {
 		Settings: n.buildUpstreamSettings(cluster), Store: n.store, Arrivals: &n.peers.Arrivals, ClientTLS: n.bundle.ClientTLS,
 		Fetches: n.counters.fetches, Failovers: n.counters.failovers, Registerer: n.registry, Logger: n.logger,
 		OnPublished:         n.receiveTopic,
-		ComputeTopicDigests: n.computeTopicDigests,
+		ComputeTopicDigests: n.audience.ComputeTopicDigests,
 		GetSummaries:        n.collectSummaries,
 		OnProgress:          n.peers.AnnounceProgress,
 		OnMargin:            n.peers.SetFailoverMargin,
 		OnOriginContact: func(lacksOrigin, isUnconfirmed bool) {
-			n.audience.setLacksOrigin(lacksOrigin)
+			n.audience.SetLacksOrigin(lacksOrigin)
 			n.peers.SetOriginContact(lacksOrigin, isUnconfirmed)
 		},
 		OnCatalogChange: n.peers.Refresh,
@@ -44,5 +44,5 @@ func (n *Node) buildUpstreamSettings(cluster *config.Cluster) upstream.Settings 
 
 func (n *Node) receiveTopic(topic string, value json.RawMessage) {
 	n.loads.receiveDigest(topic, value)
-	n.audience.receiveRules(topic, value)
+	n.audience.ReceiveRules(topic, value)
 }

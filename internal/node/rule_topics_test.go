@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/segrelay/segrelay/internal/admin"
 	"github.com/segrelay/segrelay/internal/audience"
 	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/diskstore"
 	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/testutil"
 )
@@ -31,9 +33,9 @@ func TestNewRuleDoesNotResendItsShard(t *testing.T) {
 	origin.audience.Revocations.Merge(buildRevocations(ruleCount))
 	var byteCount atomic.Int64
 	link := peer.OpenLink(peer.LinkOptions{
-		Address: origin.self.PeerAddress, TLS: origin.bundle.ClientTLS("origin-1"), ComputeTopicDigests: origin.computeTopicDigests,
+		Address: origin.self.PeerAddress, TLS: origin.bundle.ClientTLS("origin-1"), ComputeTopicDigests: origin.audience.ComputeTopicDigests,
 		OnPublished: func(topic string, value json.RawMessage) {
-			if strings.HasPrefix(topic, revocationTopic) {
+			if strings.HasPrefix(topic, "revocations") {
 				byteCount.Add(int64(len(value)))
 			}
 		},
@@ -59,7 +61,14 @@ func TestWatchDoesNotResendTheRulesThatAChildHas(t *testing.T) {
 	files, directory := createClusterFiles(t, config.TierSizes{Origins: 1, Edges: 1}), t.TempDir()
 	edge := startNodeInProcess(t, files, "edge-1", directory)
 	edge.audience.Revocations.Merge(buildRevocations(ruleCount))
-	testutil.Must(t, edge.audience.revocationFile.save())
+	testutil.WaitUntil(t, revocationTimeout, func() error {
+		var saved audience.Rules
+		content, err := os.ReadFile(buildAudiencePath(edge, "revocations.json"))
+		if err = errors.Join(err, diskstore.DecodeChecksummed(content, &saved)); err != nil || len(saved) != ruleCount {
+			return fmt.Errorf("expected %d saved rules, got %d and %v", ruleCount, len(saved), err)
+		}
+		return nil
+	})
 	edge.Close()
 	origin := startNodeInProcess(t, files, "origin-1", t.TempDir())
 	origin.audience.Revocations.Merge(buildRevocations(ruleCount))

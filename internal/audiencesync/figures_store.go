@@ -1,4 +1,4 @@
-package node
+package audiencesync
 
 import (
 	"cmp"
@@ -19,7 +19,7 @@ const (
 	historySaveInterval, maxUnsavedPointCount           = 30 * time.Minute, 360
 )
 
-// incompleteFileName exists while the saved figures may lack those of the other origin. See audienceCounter.isIncomplete.
+// incompleteFileName exists while the saved figures may lack those of the other origin. See Counter.isIncomplete.
 const incompleteFileName = "incomplete.json"
 
 func getHistoryFileName(stream string) string {
@@ -27,8 +27,8 @@ func getHistoryFileName(stream string) string {
 }
 
 // listSavedStreams returns the streams that have a history file.
-func (c *audienceCounter) listSavedStreams() (streams []string) {
-	directory := c.node.newStateFile(historyDirectory, nil)
+func (c *Counter) listSavedStreams() (streams []string) {
+	directory := c.service.newStateFile(historyDirectory, nil)
 	entries, err := os.ReadDir(directory.path)
 	directory.logReadError(err)
 	for _, entry := range entries {
@@ -40,9 +40,9 @@ func (c *audienceCounter) listSavedStreams() (streams []string) {
 }
 
 // loadFigures reads one stream at a time, because the changes of an earlier release are its whole history.
-func (c *audienceCounter) loadFigures() {
+func (c *Counter) loadFigures() {
 	loadFile := func(name string) {
-		file := c.node.newStateFile(name, nil)
+		file := c.service.newStateFile(name, nil)
 		file.logReadError(diskstore.ReadChecksummedMap(file.path, func(stream string, loaded *audience.StreamFigures) {
 			if c.figures.Merge(audience.Figures{stream: loaded}); name != changesFileName {
 				c.figures.MarkSaved(audience.Figures{stream: loaded})
@@ -55,17 +55,17 @@ func (c *audienceCounter) loadFigures() {
 		loadFile(getHistoryFileName(stream))
 	}
 	loadFile(changesFileName)
-	c.node.newStateFile(incompleteFileName, nil).load(&c.hasIncompleteFile)
+	c.service.newStateFile(incompleteFileName, nil).load(&c.hasIncompleteFile)
 	c.isIncomplete.Store(len(c.figures) == 0 || c.hasIncompleteFile)
 }
 
-func (c *audienceCounter) saveFigures() {
+func (c *Counter) saveFigures() {
 	c.saveMu.Lock()
 	defer c.saveMu.Unlock()
 	if !c.hasChanged.Swap(false) {
 		return
 	}
-	isIncomplete, incompleteFile := c.isIncomplete.Load(), c.node.newStateFile(incompleteFileName, func() any { return true })
+	isIncomplete, incompleteFile := c.isIncomplete.Load(), c.service.newStateFile(incompleteFileName, func() any { return true })
 	if isIncomplete && !c.hasIncompleteFile {
 		c.hasIncompleteFile = incompleteFile.save() == nil
 	}
@@ -75,7 +75,7 @@ func (c *audienceCounter) saveFigures() {
 	expiredStreams := slices.DeleteFunc(savedStreams, func(stream string) bool { return c.figures[stream] != nil })
 	c.mu.Unlock()
 	for _, stream := range expiredStreams {
-		_ = os.Remove(c.node.newStateFile(getHistoryFileName(stream), nil).path) // The next save tries again.
+		_ = os.Remove(c.service.newStateFile(getHistoryFileName(stream), nil).path) // The next save tries again.
 	}
 	unsavedSince := map[string]time.Time{}
 	for stream, pointCount := range unsavedCounts {
@@ -88,16 +88,16 @@ func (c *audienceCounter) saveFigures() {
 	c.mu.Lock()
 	changes := c.figures.CopyUnsaved()
 	c.mu.Unlock()
-	if c.node.newStateFile(changesFileName, func() any { return changes }).save() != nil {
+	if c.service.newStateFile(changesFileName, func() any { return changes }).save() != nil {
 		c.hasChanged.Store(true)
 	} else if !isIncomplete && c.hasIncompleteFile {
 		c.hasIncompleteFile = os.Remove(incompleteFile.path) != nil // The next save tries again.
 	}
 }
 
-func (c *audienceCounter) saveHistory(stream string) error {
-	history := c.copyFigures(stream)
-	if err := c.node.newStateFile(getHistoryFileName(stream), func() any { return history }).save(); err != nil {
+func (c *Counter) saveHistory(stream string) error {
+	history := c.CopyFigures(stream)
+	if err := c.service.newStateFile(getHistoryFileName(stream), func() any { return history }).save(); err != nil {
 		return err
 	}
 	c.mu.Lock()

@@ -1,4 +1,4 @@
-package node
+package audiencesync
 
 import (
 	"context"
@@ -22,33 +22,33 @@ const (
 // revocationCopier collects, on an origin, the revocations that it missed while it was down or cut off. Those of the
 // other origin also arrive on their watch.
 type revocationCopier struct {
-	node *Node
+	service *Service
 	// isSaved is true once the revocations are on disk, either complete or after one attempt to copy them.
 	isSaved atomic.Bool
 	// holders names the edges that had a rule which the origin lacked, at the last attempt while revocationFile.mayHaveLostRules was true.
 	holders atomic.Pointer[[]string]
 }
 
-func (n *Node) startRevocationCopier() *revocationCopier {
-	c := &revocationCopier{node: n}
+func (s *Service) startRevocationCopier() *revocationCopier {
+	c := &revocationCopier{service: s}
 	c.holders.Store(new([]string))
-	completed := n.audience.GetRevocationSync()
+	completed := s.GetRevocationSync()
 	attempted, markAttempted := context.WithCancel(context.Background())
-	n.runUntilClose(func(context.Context) {
+	s.runUntilClose(func(context.Context) {
 		select {
 		case <-completed:
 		case <-attempted.Done():
 		}
-		if len(n.audience.Revocations.List()) > 0 {
-			_ = n.audience.revocationFile.save() // It logs its error.
+		if len(s.Revocations.List()) > 0 {
+			_ = s.revocationFile.save() // It logs its error.
 		}
 		c.isSaved.Store(true)
 	})
-	n.runUntilClose(func(ctx context.Context) {
+	s.runUntilClose(func(ctx context.Context) {
 		defer markAttempted()
 		for ctx.Err() == nil {
 			c.copyRevocations(ctx)
-			if markAttempted(); n.audience.GetRevocationSync() != nil || len(*c.holders.Load()) > 0 {
+			if markAttempted(); s.GetRevocationSync() != nil || len(*c.holders.Load()) > 0 {
 				protocol.Sleep(ctx, revocationRetryInterval)
 			} else {
 				protocol.Sleep(ctx, revocationCopyInterval)
@@ -61,13 +61,13 @@ func (n *Node) startRevocationCopier() *revocationCopier {
 // copyRevocations asks all replicas, and marks the revocations as complete if it has those of a read quorum.
 // A quorum assumes that its members have kept their disks, so an origin that may have lost rules needs those of every replica that answers.
 func (c *revocationCopier) copyRevocations(ctx context.Context) {
-	self, revocations := c.node.self.Name, &c.node.audience.Revocations
-	mayHaveLostRules := &c.node.audience.revocationFile.mayHaveLostRules
-	replicas := audience.ListRevocationReplicas(c.node.cluster.Load())
+	self, revocations := c.service.options.Self.Name, &c.service.Revocations
+	mayHaveLostRules := &c.service.revocationFile.mayHaveLostRules
+	replicas := audience.ListRevocationReplicas(c.service.options.GetCluster())
 	others := slices.DeleteFunc(slices.Clone(replicas), func(node config.Node) bool {
-		return node.Name == self || node.Tier == config.TierEdge && c.node.audience.GetRevocationSync() == nil && !mayHaveLostRules.Load()
+		return node.Name == self || node.Tier == config.TierEdge && c.service.GetRevocationSync() == nil && !mayHaveLostRules.Load()
 	})
-	answers := audience.Client{Bundle: c.node.bundle, Timeout: revocationCopyTimeout}.FetchRevocations(ctx, others, revocations.ComputeDigest())
+	answers := audience.Client{Bundle: c.service.options.Bundle, Timeout: revocationCopyTimeout}.FetchRevocations(ctx, others, revocations.ComputeDigest())
 	for _, node := range others {
 		// An edge faces the public, so it must not be able to add or lift a revocation.
 		if node.Tier != config.TierEdge {
@@ -83,7 +83,7 @@ func (c *revocationCopier) copyRevocations(ctx context.Context) {
 		}
 		if len(holders) == 0 && len(answers) == len(others) {
 			if mayHaveLostRules.Store(false); len(revocations.List()) > 0 {
-				wakeup.Send(c.node.audience.revocationsChanged) // The next save removes the marker.
+				wakeup.Send(c.service.revocationsChanged) // The next save removes the marker.
 			}
 		}
 	}
@@ -91,16 +91,19 @@ func (c *revocationCopier) copyRevocations(ctx context.Context) {
 		rules, hasAnswered := answers[name]
 		return name == self || hasAnswered && revocations.IncludesRevocations(rules)
 	}) {
-		c.node.audience.completeRevocations()
+		c.service.completeRevocations()
 	}
 }
 
+// ListRevocationHolders names the edges that have a revocation which this origin lacks.
+func (s *Service) ListRevocationHolders() []string { return *s.revocationCopier.holders.Load() }
+
 // isLoadingRevocations reports whether an edge's viewers wait for the revocations, or an origin has yet to save the
 // other origin's. The upper tiers do not wait for a quorum, so that their nodes can be started one by one.
-func (n *Node) isLoadingRevocations() bool {
-	if n.revocationCopier != nil {
-		return !n.revocationCopier.isSaved.Load()
+func (s *Service) isLoadingRevocations() bool {
+	if s.revocationCopier != nil {
+		return !s.revocationCopier.isSaved.Load()
 	}
-	return n.IsEdge() && n.audience.GetRevocationSync() != nil &&
-		slices.ContainsFunc(n.cluster.Load().Streams, func(stream config.Stream) bool { return stream.JWT != nil })
+	return s.options.Self.Tier == config.TierEdge && s.GetRevocationSync() != nil &&
+		slices.ContainsFunc(s.options.GetCluster().Streams, func(stream config.Stream) bool { return stream.JWT != nil })
 }

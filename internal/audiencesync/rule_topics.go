@@ -1,4 +1,4 @@
-package node
+package audiencesync
 
 import (
 	"encoding/json"
@@ -37,7 +37,7 @@ func buildRuleTopics(prefix string, shardIndex int, rules audience.Rules) peer.T
 	return topics
 }
 
-// computeTopicDigests implements peer.TopicDigester.
-func (n *Node) computeTopicDigests() url.Values {
-	return url.Values{revocationTopic: {n.audience.Revocations.ComputeDigest()}, sessionLimitTopic: {n.audience.Limits.ComputeDigest()}}
+// ComputeTopicDigests implements peer.TopicDigester.
+func (s *Service) ComputeTopicDigests() url.Values {
+	return url.Values{revocationTopic: {s.Revocations.ComputeDigest()}, sessionLimitTopic: {s.Limits.ComputeDigest()}}
 }

@@ -1,4 +1,4 @@
-package node
+package audiencesync
 
 import (
 	"context"
@@ -30,9 +30,9 @@ const peerDiscoveryTimeout, peerDiscoveryInterval = time.Second, 100 * time.Mill
 // recentFiguresAge is the time that a copy covers. After a longer interruption, an origin copies each stream's whole history.
 const recentFiguresAge = 5 * figuresCopyInterval
 
-// audienceCounter adds up the whole tree's audience reports on an origin.
-type audienceCounter struct {
-	node       *Node
+// Counter adds up the whole tree's audience reports on an origin.
+type Counter struct {
+	service    *Service
 	hasChanged atomic.Bool
 	shared     atomic.Pointer[[]audience.SharedSubject]
 	// isFirstCopySaved is true once the result of the first attempt to copy the other origin's figures is on disk.
@@ -55,35 +55,34 @@ type audienceCounter struct {
 	reportedAt map[string]time.Time
 }
 
-func (n *Node) startAudienceCounter() *audienceCounter {
-	c := &audienceCounter{node: n, figures: audience.Figures{}, subjects: audience.NewSubjectTable(), reportedAt: map[string]time.Time{}}
-	c.subjects.Limits = &n.audience.Limits
+func (s *Service) startCounter() *Counter {
+	c := &Counter{service: s, figures: audience.Figures{}, subjects: audience.NewSubjectTable(), reportedAt: map[string]time.Time{}}
+	c.subjects.Limits = &s.Limits
 	c.loadFigures()
-	c.addReports()
-	n.peers.Handle("GET "+audience.FiguresPath, []credentials.Role{credentials.RoleOperator, credentials.RoleOrigin}, func(writer http.ResponseWriter, request *http.Request) {
-		c.addReports()
+	c.AddReports()
+	s.options.Peers.Handle("GET "+audience.FiguresPath, []credentials.Role{credentials.RoleOperator, credentials.RoleOrigin}, func(writer http.ResponseWriter, request *http.Request) {
+		c.AddReports()
 		if maxAge, err := time.ParseDuration(request.FormValue("max_age")); err == nil {
 			admin.WriteJSON(writer, c.copyRecentFigures(maxAge))
 		} else {
-			admin.WriteJSON(writer, c.copyFigures(request.FormValue("stream")))
+			admin.WriteJSON(writer, c.CopyFigures(request.FormValue("stream")))
 		}
 	})
-	n.onClose(c.saveFigures)
 	repeat := func(interval time.Duration, work func(context.Context)) {
-		n.runUntilClose(func(ctx context.Context) {
+		s.runUntilClose(func(ctx context.Context) {
 			for ; ctx.Err() == nil; protocol.Sleep(ctx, interval) {
 				work(ctx)
 			}
 		})
 	}
-	repeat(audience.TickInterval, func(context.Context) { c.addReports() })
+	repeat(audience.TickInterval, func(context.Context) { c.AddReports() })
 	repeat(figuresSaveInterval, func(context.Context) { c.saveFigures() })
-	n.runUntilClose(c.runCopies)
+	s.runUntilClose(c.runCopies)
 	return c
 }
 
 // runCopies saves the first copy at once, because the operator replaces the other origin's disk when this one is ready.
-func (c *audienceCounter) runCopies(ctx context.Context) {
+func (c *Counter) runCopies(ctx context.Context) {
 	for startedAt := time.Now(); ctx.Err() == nil; {
 		wasComplete := !c.copiedAt.IsZero()
 		c.copyFromOtherOrigins(ctx)
@@ -109,28 +108,27 @@ func (c *audienceCounter) runCopies(ctx context.Context) {
 }
 
 // isOtherOriginRunning reports whether another enabled origin watches this one, or is the parent of a node that does.
-func (c *audienceCounter) isOtherOriginRunning() bool {
+func (c *Counter) isOtherOriginRunning() bool {
 	others := c.listOtherOrigins()
-	return slices.ContainsFunc(c.node.peers.GetSummaries(true), func(summary peer.Summary) bool {
+	return slices.ContainsFunc(c.service.options.Peers.GetSummaries(true), func(summary peer.Summary) bool {
 		var report status.Report
 		_ = json.Unmarshal(summary.Status, &report) // An unreadable report names no parent.
 		return slices.ContainsFunc(others, func(other config.Node) bool { return other.Name == summary.Name || other.Name == report.Parent })
 	})
 }
 
-func (c *audienceCounter) listOtherOrigins() []config.Node {
-	return slices.DeleteFunc(c.node.cluster.Load().ListEnabledNodes(config.TierOrigin), func(node config.Node) bool { return node.Name == c.node.self.Name })
+func (c *Counter) listOtherOrigins() []config.Node {
+	return slices.DeleteFunc(c.service.options.GetCluster().ListEnabledNodes(config.TierOrigin), func(node config.Node) bool { return node.Name == c.service.options.Self.Name })
 }
 
-// isLoadingFigures reports whether an origin has yet to save the other origin's figures.
-func (n *Node) isLoadingFigures() bool {
-	return n.audienceCounter != nil && !n.audienceCounter.isFirstCopySaved.Load()
-}
+// ListSharedSubjects returns the subjects that have several sessions.
+func (c *Counter) ListSharedSubjects() []audience.SharedSubject { return *c.shared.Load() }
 
-func (c *audienceCounter) addReports() {
+// AddReports adds the reports that have arrived since the last call.
+func (c *Counter) AddReports() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	reports := []audience.Report{c.node.audience.GetReport()}
+	reports := []audience.Report{c.service.GetReport()}
 	decodeReports := func(age time.Duration, encodedReports ...json.RawMessage) {
 		for _, encoded := range encodedReports {
 			if report := (audience.Report{}); encoded != nil && json.Unmarshal(encoded, &report) == nil {
@@ -139,8 +137,8 @@ func (c *audienceCounter) addReports() {
 			}
 		}
 	}
-	decodeReports(0, c.node.peers.ListFinalAudiences()...)
-	summaries := c.node.peers.GetSummaries(true)
+	decodeReports(0, c.service.options.Peers.ListFinalAudiences()...)
+	summaries := c.service.options.Peers.GetSummaries(true)
 	for _, summary := range summaries {
 		if !summary.ReportedAt.Equal(c.reportedAt[summary.Name]) {
 			c.reportedAt[summary.Name] = summary.ReportedAt
@@ -152,34 +150,34 @@ func (c *audienceCounter) addReports() {
 		c.hasChanged.Store(true)
 	}
 	c.subjects.IsDeferring = c.shouldDefer(summaries)
-	c.node.audience.Limits.Merge(c.subjects.AddReports(reports, c.getSessionLimit, time.Now()))
+	c.service.Limits.Merge(c.subjects.AddReports(reports, c.getSessionLimit, time.Now()))
 	c.shared.Store(new(c.subjects.ListShared()))
 }
 
 // shouldDefer returns audience.SubjectTable.IsDeferring. The first origin by name decides, unless another one runs
 // a release that cannot defer, whose summary lacks StartedAt.
-func (c *audienceCounter) shouldDefer(summaries []peer.Summary) bool {
-	return slices.ContainsFunc(c.node.cluster.Load().ListEnabledNodes(config.TierOrigin), func(origin config.Node) bool {
-		return origin.Name < c.node.self.Name ||
+func (c *Counter) shouldDefer(summaries []peer.Summary) bool {
+	return slices.ContainsFunc(c.service.options.GetCluster().ListEnabledNodes(config.TierOrigin), func(origin config.Node) bool {
+		return origin.Name < c.service.options.Self.Name ||
 			slices.ContainsFunc(summaries, func(summary peer.Summary) bool { return summary.Name == origin.Name && summary.StartedAt.IsZero() })
 	})
 }
 
-func (c *audienceCounter) getSessionLimit(stream string) int {
-	if jwt := c.node.cluster.Load().GetStream(stream).JWT; jwt != nil {
+func (c *Counter) getSessionLimit(stream string) int {
+	if jwt := c.service.options.GetCluster().GetStream(stream).JWT; jwt != nil {
 		return jwt.MaxSessionsPerSubject
 	}
 	return 0
 }
 
-func (c *audienceCounter) copyRecentFigures(maxAge time.Duration) audience.Figures {
+func (c *Counter) copyRecentFigures(maxAge time.Duration) audience.Figures {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.figures.CopySince(time.Now().Add(-maxAge))
 }
 
-// copyFigures returns the figures of stream, or of all streams if it is empty.
-func (c *audienceCounter) copyFigures(stream string) audience.Figures {
+// CopyFigures returns the figures of stream, or of all streams if it is empty.
+func (c *Counter) CopyFigures(stream string) audience.Figures {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	copied, selected := audience.Figures{}, c.figures
@@ -191,9 +189,9 @@ func (c *audienceCounter) copyFigures(stream string) audience.Figures {
 }
 
 // copyFromOtherOrigins learns the figures that this origin missed while it was down or cut off.
-func (c *audienceCounter) copyFromOtherOrigins(ctx context.Context) {
+func (c *Counter) copyFromOtherOrigins(ctx context.Context) {
 	others := c.listOtherOrigins()
-	client := audience.Client{Bundle: c.node.bundle, Timeout: figuresCopyInterval}
+	client := audience.Client{Bundle: c.service.options.Bundle, Timeout: figuresCopyInterval}
 	mergeFigures := func(figures audience.Figures) {
 		c.mu.Lock()
 		defer c.mu.Unlock()

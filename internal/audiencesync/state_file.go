@@ -1,4 +1,4 @@
-package node
+package audiencesync
 
 import (
 	"errors"
@@ -21,8 +21,8 @@ type stateFile struct {
 	mu sync.Mutex
 }
 
-func (n *Node) newStateFile(name string, getValue func() any) *stateFile {
-	return &stateFile{path: filepath.Join(n.options.DataDirectory, "audience", "v1", name), getValue: getValue, logger: n.logger}
+func (s *Service) newStateFile(name string, getValue func() any) *stateFile {
+	return &stateFile{path: filepath.Join(s.options.DataDirectory, "audience", "v1", name), getValue: getValue, logger: s.options.Logger}
 }
 
 func (f *stateFile) load(value any) {

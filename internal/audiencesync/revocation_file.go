@@ -1,4 +1,4 @@
-package node
+package audiencesync
 
 import (
 	"errors"
@@ -25,10 +25,10 @@ type revocationFile struct {
 }
 
 // openRevocationFile merges the saved rules into revocations.
-func (n *Node) openRevocationFile(revocations *audience.RuleSet, isOrigin bool) *revocationFile {
+func (s *Service) openRevocationFile(revocations *audience.RuleSet, isOrigin bool) *revocationFile {
 	f := &revocationFile{
-		rules:  n.newStateFile("revocations.json", func() any { return revocations.List() }),
-		marker: n.newStateFile("revocations-incomplete.json", func() any { return true }),
+		rules:  s.newStateFile("revocations.json", func() any { return revocations.List() }),
+		marker: s.newStateFile("revocations-incomplete.json", func() any { return true }),
 	}
 	var saved audience.Rules
 	f.rules.load(&saved)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/ingest/packager/packagertest"
+	"github.com/segrelay/segrelay/internal/mp4box"
 	"github.com/segrelay/segrelay/internal/testutil"
 )
 
@@ -37,7 +38,7 @@ func TestEveryFragmentLayoutGivesEveryFrame(t *testing.T) {
 func TestMalformedInputNamesItsCause(t *testing.T) {
 	const fileType = "\x00\x00\x00\x08ftyp"
 	valid, nested := string(encodeFragments(t, packagertest.H264, "cmaf")), []byte(fileType)
-	for size := maxMetadataSize; size > 0; size -= boxHeaderSize {
+	for size := maxMetadataSize; size > 0; size -= mp4box.HeaderSize {
 		nested = append(binary.BigEndian.AppendUint32(nested, uint32(size)), "moov"...)
 	}
 	run := strings.Index(valid, "trun")

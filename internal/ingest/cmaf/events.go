@@ -8,6 +8,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/ingest/packager"
 	"github.com/segrelay/segrelay/internal/ingest/scte35"
+	"github.com/segrelay/segrelay/internal/mp4box"
 )
 
 // cueScheme is the scheme_id_uri of an event whose data is an SCTE-35 section (SCTE 214-3).
@@ -21,18 +22,18 @@ type event struct {
 
 // parseEvent reads the payload of an emsg box (ISO 23009-1, section 5.10.3.3).
 func parseEvent(payload []byte) (parsed event, err error) {
-	box := cursor{payload, &err}
+	box := mp4box.NewCursor(payload, &err)
 	var scheme []byte
 	readStrings := func() {
-		scheme, box.data, _ = bytes.Cut(box.data, []byte{0})
-		_, box.data, _ = bytes.Cut(box.data, []byte{0}) // value
+		scheme, box.Data, _ = bytes.Cut(box.Data, []byte{0})
+		_, box.Data, _ = bytes.Cut(box.Data, []byte{0}) // value
 	}
-	timeSize, _ := box.readFullHeader()
+	timeSize, _ := box.ReadFullHeader()
 	if parsed.isRelative = timeSize == 4; parsed.isRelative {
 		readStrings()
 	}
-	timescale, ticks := box.readNumber(4), box.readNumber(timeSize)
-	if box.readBytes(8); !parsed.isRelative { // event_duration, id
+	timescale, ticks := box.ReadNumber(4), box.ReadNumber(timeSize)
+	if box.ReadBytes(8); !parsed.isRelative { // event_duration, id
 		readStrings()
 	}
 	switch {
@@ -43,7 +44,7 @@ func parseEvent(payload []byte) (parsed event, err error) {
 	case timescale == 0 || ticks < 0 || ticks/timescale > maxSeconds:
 		return parsed, errors.New("its time is out of range")
 	}
-	parsed.Message, err = scte35.Parse(box.data)
+	parsed.Message, err = scte35.Parse(box.Data)
 	parsed.PTS, parsed.HasTime = packager.ConvertToDuration(ticks, timescale), true
 	return parsed, err
 }

@@ -1,11 +1,11 @@
 package cmaf
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/ingest/packager"
+	"github.com/segrelay/segrelay/internal/mp4box"
 )
 
 const (
@@ -13,9 +13,6 @@ const (
 	visualEntrySize = 78
 	audioEntrySize  = 28
 )
-
-// sampleDefaults apply to the samples that do not state their own values.
-type sampleDefaults struct{ duration, size int64 }
 
 // track is one trak box. Its Codec may be one that is not carried.
 type track struct {
@@ -25,80 +22,54 @@ type track struct {
 	timescale  int64
 	// editOffset converts the track's timestamps to the movie's.
 	editOffset time.Duration
-	defaults   sampleDefaults
+	defaults   mp4box.SampleDefaults
 	// nextTicks is the decoding time of the next sample.
 	nextTicks int64
 }
 
 // parseMovie returns the tracks of the payload of a moov box by ID.
 func parseMovie(payload []byte) (tracks map[int64]*track, err error) {
-	movie := cursor{payload, &err}
-	header, extensions := movie.findBox("mvhd"), movie.findBox("mvex")
-	if err == nil && extensions.data == nil {
+	movie := mp4box.NewCursor(payload, &err)
+	header, extensions := movie.FindBox("mvhd"), movie.FindBox("mvex")
+	if err == nil && extensions.Data == nil {
 		return nil, errNotFragmented
 	}
-	movieTimescale, _ := readTimescale(&header)
+	movieTimescale, _ := header.ReadTimescale()
 	tracks = map[int64]*track{}
-	for boxType, box := range movie.listChildren() {
+	for boxType, box := range movie.ListChildren() {
 		if boxType != "trak" {
 			continue
 		}
-		parsed := parseTrack(box, movieTimescale)
+		parsed := parseTrack(box, extensions, movieTimescale)
 		if tracks[int64(parsed.ID)] = parsed; len(tracks) > packager.MaxTrackCount {
 			return nil, fmt.Errorf("the movie has more than %d tracks", packager.MaxTrackCount)
-		}
-	}
-	for boxType, box := range extensions.listChildren() {
-		if boxType != "trex" {
-			continue
-		}
-		box.readFullHeader()
-		if extended := tracks[box.readNumber(4)]; extended != nil {
-			box.readBytes(4) // default_sample_description_index
-			extended.defaults = sampleDefaults{box.readNumber(4), box.readNumber(4)}
 		}
 	}
 	return tracks, err
 }
 
-// readTimescale reads an mvhd or mdhd box up to its timescale, which is at least 1 even after an error.
-func readTimescale(header *cursor) (timescale, timeSize int64) {
-	timeSize, _ = header.readFullHeader()
-	header.readBytes(2 * timeSize) // creation_time, modification_time
-	if timescale = header.readNumber(4); timescale == 0 {
-		header.fail(errors.New("a timescale is 0"))
-	}
-	return max(timescale, 1), timeSize
-}
-
-func parseTrack(box cursor, movieTimescale int64) *track {
-	parsed := &track{skipReason: "it has no sample description"}
-	header, mediaHeader := box.findBox("tkhd"), box.findBox("mdia", "mdhd")
-	timeSize, _ := header.readFullHeader()
-	header.readBytes(2 * timeSize) // creation_time, modification_time
-	parsed.ID = int(header.readNumber(4))
-	parsed.timescale, timeSize = readTimescale(&mediaHeader)
-	mediaHeader.readBytes(timeSize) // duration
-	letters := mediaHeader.readNumber(2)
-	parsed.Language = string([]byte{0x60 | byte(letters>>10&0x1f), 0x60 | byte(letters>>5&0x1f), 0x60 | byte(letters&0x1f)})
-	if edits := box.findBox("edts", "elst"); edits.data != nil {
+func parseTrack(box, extensions mp4box.Cursor, movieTimescale int64) *track {
+	header := mp4box.ReadTrackHeader(box, extensions)
+	parsed := &track{skipReason: "it has no sample description", timescale: header.Timescale, defaults: header.Defaults}
+	parsed.ID, parsed.Language = int(header.ID), header.Language
+	if edits := box.FindBox("edts", "elst"); edits.Data != nil {
 		parsed.readEdits(edits, movieTimescale)
 	}
-	descriptions := box.findBox("mdia", "minf", "stbl", "stsd")
-	descriptions.readBytes(8) // version, flags, entry_count
-	for fourCC, entry := range descriptions.listChildren() {
-		parsed.skipReason = parsed.readSampleEntry(fourCC, entry.data)
+	descriptions := box.FindBox("mdia", "minf", "stbl", "stsd")
+	descriptions.ReadBytes(8) // version, flags, entry_count
+	for fourCC, entry := range descriptions.ListChildren() {
+		parsed.skipReason = parsed.readSampleEntry(fourCC, entry.Data)
 		break
 	}
 	return parsed
 }
 
 // readEdits applies the leading empty edits, which delay the track, and the start of the first other edit.
-func (t *track) readEdits(edits cursor, movieTimescale int64) {
-	timeSize, _ := edits.readFullHeader()
-	for count := edits.readNumber(4); count > 0; count-- {
-		duration, start := edits.readNumber(timeSize), edits.readNumber(timeSize)
-		if edits.readBytes(4); int32(start) != -1 {
+func (t *track) readEdits(edits mp4box.Cursor, movieTimescale int64) {
+	timeSize, _ := edits.ReadFullHeader()
+	for count := edits.ReadNumber(4); count > 0; count-- {
+		duration, start := edits.ReadNumber(timeSize), edits.ReadNumber(timeSize)
+		if edits.ReadBytes(4); int32(start) != -1 {
 			t.editOffset -= packager.ConvertToDuration(start, t.timescale)
 			return
 		}
@@ -110,19 +81,19 @@ func (t *track) readEdits(edits cursor, movieTimescale int64) {
 func (t *track) readSampleEntry(fourCC string, payload []byte) (skipReason string) {
 	var err error
 	var isCarried bool
-	entry := cursor{payload, &err}
+	entry := mp4box.NewCursor(payload, &err)
 	switch t.Codec, isCarried = packager.IdentifyCodec(fourCC); t.Codec {
 	case packager.CodecAC3, packager.CodecEAC3:
 		return ""
 	case packager.CodecH264:
-		entry.readBytes(visualEntrySize)
-		t.Config = entry.findBox("avcC").data
+		entry.ReadBytes(visualEntrySize)
+		t.Config = entry.FindBox("avcC").Data
 	case packager.CodecH265:
-		entry.readBytes(visualEntrySize)
-		t.Config = entry.findBox("hvcC").data
+		entry.ReadBytes(visualEntrySize)
+		t.Config = entry.FindBox("hvcC").Data
 	case packager.CodecAAC:
-		entry.readBytes(audioEntrySize)
-		isCarried = t.readAudioDescriptors(entry.findBox("esds"))
+		entry.ReadBytes(audioEntrySize)
+		isCarried = t.readAudioDescriptors(entry.FindBox("esds"))
 	}
 	switch {
 	case err != nil:
@@ -136,28 +107,28 @@ func (t *track) readSampleEntry(fourCC string, payload []byte) (skipReason strin
 }
 
 // readAudioDescriptors reads the AudioSpecificConfig from an esds box (ISO 14496-1, section 7.2.6).
-func (t *track) readAudioDescriptors(box cursor) (isAAC bool) {
+func (t *track) readAudioDescriptors(box mp4box.Cursor) (isAAC bool) {
 	enterDescriptor := func() {
-		box.readBytes(1) // The order of the descriptors determines their tags.
+		box.ReadBytes(1) // The order of the descriptors determines their tags.
 		var size int64
 		for value := int64(0x80); value&0x80 != 0; {
-			value = box.readNumber(1)
+			value = box.ReadNumber(1)
 			size = size<<7 | value&0x7f
 		}
-		box.data = box.readBytes(size)
+		box.Data = box.ReadBytes(size)
 	}
-	box.readFullHeader()
+	box.ReadFullHeader()
 	enterDescriptor()
-	flags := box.readNumber(3)
-	box.readBytes(flags >> 7 & 1 * 2)             // dependsOn_ES_ID
-	box.readBytes(box.readNumber(flags >> 6 & 1)) // URL
-	box.readBytes(flags >> 5 & 1 * 2)             // OCR_ES_Id
+	flags := box.ReadNumber(3)
+	box.ReadBytes(flags >> 7 & 1 * 2)             // dependsOn_ES_ID
+	box.ReadBytes(box.ReadNumber(flags >> 6 & 1)) // URL
+	box.ReadBytes(flags >> 5 & 1 * 2)             // OCR_ES_Id
 	enterDescriptor()
-	switch objectType := box.readNumber(1); objectType {
+	switch objectType := box.ReadNumber(1); objectType {
 	case 0x40, 0x67:
-		if box.readBytes(12); len(box.data) > 0 { // The stream type, the buffer size and two bitrates precede it.
+		if box.ReadBytes(12); len(box.Data) > 0 { // The stream type, the buffer size and two bitrates precede it.
 			enterDescriptor()
-			t.Config = box.data
+			t.Config = box.Data
 		}
 	case 0x69, 0x6b:
 		t.Codec = "MPEG audio (MP2 or MP3)"

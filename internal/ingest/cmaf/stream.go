@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/segrelay/segrelay/internal/ingest/packager"
+	"github.com/segrelay/segrelay/internal/mp4box"
 )
 
 const (
@@ -109,16 +110,16 @@ func writeFrames(tracks map[int64]*track, frames []packager.Frame, sink packager
 
 // readBox reads the box that starts at offset. It returns io.EOF only if input ends there.
 func readBox(input io.Reader, offset, maxFragmentSize int64) (box topLevelBox, err error) {
-	var header [boxHeaderSize]byte
+	var header [mp4box.HeaderSize]byte
 	if _, err := io.ReadFull(input, header[:]); err != nil {
 		return box, err
 	}
-	box = topLevelBox{boxType: string(header[4:]), offset: offset, payloadOffset: offset + boxHeaderSize}
+	box = topLevelBox{boxType: string(header[4:]), offset: offset, payloadOffset: offset + mp4box.HeaderSize}
 	if offset == 0 && box.boxType != "ftyp" {
 		return box, fmt.Errorf("expected fragmented MP4, which starts with an ftyp box, got %+q", header[:])
 	}
 	size, limit := int64(binary.BigEndian.Uint32(header[:])), int64(maxMetadataSize)
-	if size == largeSize {
+	if size == mp4box.LargeSize {
 		if err := binary.Read(input, binary.BigEndian, &size); err != nil {
 			return box, fmt.Errorf("read its size: %w", err)
 		}

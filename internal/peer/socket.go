@@ -36,9 +36,8 @@ func (c *burstConn) Write(record []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
-	if now.Sub(c.restartedAt) > restartInterval && now.Sub(c.wroteAt) > idleDuration {
+	if now.Sub(c.restartedAt) > restartInterval && now.Sub(c.wroteAt) > idleDuration && restartCongestionControl(c.Conn) {
 		c.restartedAt = now
-		restartCongestionControl(c.Conn)
 	}
 	c.wroteAt = now
 	isFull := len(record) >= fullRecordSize

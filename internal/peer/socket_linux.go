@@ -35,11 +35,24 @@ func checkCongestionControl(listener net.Listener) (err error) {
 	return err
 }
 
-// restartCongestionControl resets BBR's model of the path. The congestion window stays.
-func restartCongestionControl(connection net.Conn) {
+// restartCongestionControl resets BBR's model of the path and keeps the congestion window. It returns false instead if
+// the socket is still sending: loss recovery shrinks the window temporarily, and a restart would make that permanent.
+func restartCongestionControl(connection net.Conn) (isRestarted bool) {
 	socket, err := connection.(syscall.Conn).SyscallConn()
 	if err != nil {
-		return
+		return false
 	}
-	_ = socket.Control(func(fd uintptr) { congestion.RestartBBR(int(fd)) })
+	_ = socket.Control(func(fd uintptr) {
+		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+		if isRestarted = err == nil && isSocketIdle(info); isRestarted {
+			congestion.RestartBBR(int(fd))
+		}
+	})
+	return isRestarted
+}
+
+// isSocketIdle reports whether the socket is outside loss recovery, and has at most control messages in flight.
+func isSocketIdle(info *unix.TCPInfo) bool {
+	const stateOpen, maxControlPacketCount = 0, 10
+	return info.Ca_state == stateOpen && info.Unacked <= maxControlPacketCount && info.Notsent_bytes == 0
 }

@@ -11,6 +11,6 @@ func configureSocket(_, _ string, _ syscall.RawConn) error { return nil }
 
 func setPortReuse(syscall.RawConn, bool) {}
 
-func restartCongestionControl(net.Conn) {}
+func restartCongestionControl(net.Conn) bool { return true }
 
 func checkCongestionControl(net.Listener) error { return nil }

@@ -67,6 +67,9 @@ func (s *Store) InsertPart(part *segment.Part) bool {
 	if !next.open.Accepts(part) || !part.Continues(&next.head.Record) || next.head.Kind == segment.KindEnd || rendition.Get(part.MSN) != nil {
 		return false
 	}
+	if s.isFenced(&part.Record, End{part.MSN - 1, part.Index + 1}) {
+		return false
+	}
 	next.open = next.open.Append(part)
 	record := next.open[0].Record
 	record.IngestedAt = part.IngestedAt

@@ -40,6 +40,8 @@ type Store struct {
 	storedCount atomic.Uint64
 
 	mu sync.Mutex // serializes all writers of the store and its renditions
+	// fences is keyed by stream, and guarded by mu.
+	fences map[string]expiringFence
 }
 
 // Stream is an immutable set of renditions. The store replaces it when a rendition is added or removed.
@@ -51,7 +53,7 @@ type Stream struct {
 
 // NewStore returns an empty store.
 func NewStore(limits Limits) *Store {
-	store := &Store{limits: limits}
+	store := &Store{limits: limits, fences: map[string]expiringFence{}}
 	store.streams.Store(&map[string]*Stream{})
 	return store
 }
@@ -108,7 +110,7 @@ func (s *Store) Insert(inserted *segment.Segment) bool {
 	if isNewRendition {
 		rendition = newRendition(s, inserted)
 	}
-	if !rendition.insert(inserted) {
+	if s.isFenced(&inserted.Record, End{MSN: inserted.MSN}) || !rendition.insert(inserted) {
 		return false
 	}
 	s.storedCount.Add(1)

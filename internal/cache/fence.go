@@ -1,0 +1,62 @@
+package cache
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// FenceDuration covers a grant and the arrival of the new writer's first record. A fence has to expire, because that writer
+// may never deliver, and the origin that could have told the previous one may be lost with it.
+const FenceDuration = time.Second
+
+// Fence keeps a relay from listing anything of a replaced writer that the granting origin does not know. That writer may still
+// deliver through an origin that has not learned of Epoch. See journal/design/storage/takeover-beside-hung-nodes.md.
+type Fence struct {
+	Epoch segment.Epoch `json:"epoch"`
+	// Ends holds, by rendition, the newest media of the earlier epochs that the origin has. Other renditions are not fenced.
+	Ends map[string]End `json:"ends"`
+}
+
+// End is the MSN of a rendition's newest segment, and the number of parts after it.
+type End struct {
+	MSN       uint64 `json:"msn"`
+	PartCount int    `json:"part_count,omitempty"`
+}
+
+// Compare orders ends by MSN, then by PartCount.
+func (e End) Compare(other End) int {
+	return cmp.Or(cmp.Compare(e.MSN, other.MSN), cmp.Compare(e.PartCount, other.PartCount))
+}
+
+type expiringFence struct {
+	Fence
+	expiresAt time.Time
+}
+
+// SetFence makes Insert and InsertPart refuse, for FenceDuration, the media of stream that has a lower epoch than fence and
+// follows its Ends. Heads that are read after the call are therefore final. A fence of a lower epoch than the present one is ignored.
+func (s *Store) SetFence(stream string, fence Fence) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	for name, previous := range s.fences {
+		if !now.Before(previous.expiresAt) {
+			delete(s.fences, name)
+		}
+	}
+	if s.Stream(stream) != nil && fence.Epoch.Compare(s.fences[stream].Epoch) >= 0 {
+		s.fences[stream] = expiringFence{fence, now.Add(FenceDuration)}
+	}
+}
+
+// isFenced reports whether a fence refuses the media of record that ends at end. The caller holds s.mu.
+func (s *Store) isFenced(record *segment.Record, end End) bool {
+	fence, hasFence := s.fences[record.Stream]
+	known, isListed := fence.Ends[record.Rendition]
+	if !hasFence || !isListed || record.Epoch.Compare(fence.Epoch) >= 0 {
+		return false
+	}
+	return end.Compare(known) > 0 && time.Now().Before(fence.expiresAt)
+}

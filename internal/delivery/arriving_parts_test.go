@@ -17,7 +17,7 @@ func (openSegmentSource) FindLiveEdge(string, string, time.Time) (cache.LiveEdge
 
 func TestArrivingViewerWaitsForPartsOnlyIfItsPlaylistListsThem(t *testing.T) {
 	home, backup := newPartFixture(t), newPartFixture(t)
-	backup.handler.options.Source = openSegmentSource{backup.source}
+	backup.handler.catalog.Source = openSegmentSource{backup.source}
 	backup.start(home.join("")+"low/index.m3u8", transport.Request{}).finishAfter(0, 200)
 
 	reload := backup.start(home.join("?latency=low")+"low/parts.m3u8", transport.Request{}).requireHeld()

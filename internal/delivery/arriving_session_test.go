@@ -28,7 +28,7 @@ func TestPlaylistDoesNotMoveBackAtALaggingBackup(t *testing.T) {
 func TestPlaylistDoesNotMoveBackWhenAViewerReturnsToItsEdge(t *testing.T) {
 	f := newFixture(t)
 	token := f.get(joinPath, 200).HeaderValue("Segrelay-Session")
-	f.handler.sessions.Find(token).Release(f.now)
+	f.handler.admit.Sessions.Find(token).Release(f.now)
 	f.source.announcedMSN = 110
 	reload := f.start("/live/final/s/"+token+"/low/index.m3u8", transport.Request{}).requireHeld()
 	f.publish("low", 110)

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/audience"
+	"github.com/segrelay/segrelay/internal/delivery/inbound"
+	"github.com/segrelay/segrelay/internal/delivery/sessiontoken"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
@@ -14,24 +16,19 @@ func (h *Handler) startRecord(request *transport.Request, stream, token string, 
 	if settings := h.settings.Load(); settings.RecordsAddresses {
 		arrival.Address = settings.Locator.FindViewerAddress(request.PeerAddress, request.ForwardedFor)
 	}
-	return h.options.Audience.Start(readIdentity(strings.Clone(stream), strings.Clone(token)), arrival, now)
-}
-
-// readIdentity returns what token, which has been verified for stream, says about its viewer.
-func readIdentity(stream, token string) audience.Identity {
-	return audience.Identity{Token: token, Stream: stream, Subject: readSubject(token), IssuedAt: readClaims(token).issuedAt}
+	return h.audience.Start(sessiontoken.ReadIdentity(strings.Clone(stream), strings.Clone(token)), arrival, now)
 }
 
 // recordRequest adds request to its session's record, which was record at its previous request, and returns that record.
 func (h *Handler) recordRequest(request *transport.Request, record *audience.Record, stream, token string, now time.Time) *audience.Record {
 	if record == nil || record.IsRemoved() {
-		record = h.options.Audience.Find(token)
+		record = h.audience.Find(token)
 	}
 	if record == nil {
 		record = h.startRecord(request, stream, token, false, now)
 	}
 	if request.WaitCount == 0 {
-		queryList, _ := findQueryValue(request.Query, "CMCD")
+		queryList, _ := inbound.FindQueryValue(request.Query, "CMCD")
 		record.ObserveRequest(now, request.RoundTripTime, queryList, request.CMCDRequest, request.CMCDStatus)
 	} else {
 		record.ObserveWait(now)

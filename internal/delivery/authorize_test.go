@@ -10,6 +10,8 @@ import (
 
 	"github.com/segrelay/segrelay/internal/audience"
 	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/delivery/inbound"
+	"github.com/segrelay/segrelay/internal/delivery/sessiontoken"
 	"github.com/segrelay/segrelay/internal/session/jwtauth"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/transport"
@@ -37,14 +39,14 @@ func TestRevokedSubjectIsRefusedOnEveryRoute(t *testing.T) {
 		if location := f.get("/join/final.m3u8"+query, 302).HeaderValue("Location"); !strings.HasPrefix(location, "http://cdn.invalid/jwt/") {
 			t.Fatalf("%s: expected the full network to overflow to the CDN, got %s", name, location)
 		}
-		f.handler.options.Audience.Revocations.Merge(audience.NewRevocation("pirate", true, 1))
+		f.handler.audience.Revocations.Merge(audience.NewRevocation("pirate", true, 1))
 		for _, path := range []string{
-			"/join/final.m3u8" + query, joinPath + query, session + steeringName, session + "low/index.m3u8", f.getSegmentPath(session, "low", 109),
+			"/join/final.m3u8" + query, joinPath + query, session + inbound.SteeringName, session + "low/index.m3u8", f.getSegmentPath(session, "low", 109),
 		} {
 			requireHeader(t, f.get(path, 403), "Segrelay-Reason", "revoked")
 		}
 	}
-	if other.handler.sessions.Find(strings.Split(session, "/")[4]) != nil {
+	if other.handler.admit.Sessions.Find(strings.Split(session, "/")[4]) != nil {
 		t.Error("expected a refused token to create no session")
 	}
 }
@@ -52,7 +54,7 @@ func TestRevokedSubjectIsRefusedOnEveryRoute(t *testing.T) {
 func TestRevocationEndsAHeldReload(t *testing.T) {
 	f := newFixture(t)
 	held := f.start(f.join(f.requireJWT("pirate"))+"low/index.m3u8?_HLS_msn=110", transport.Request{}).requireHeld()
-	f.handler.options.Audience.Revocations.Merge(audience.NewRevocation("pirate", true, 1))
+	f.handler.audience.Revocations.Merge(audience.NewRevocation("pirate", true, 1))
 	f.publish("low", 110)
 	held.finish(403)
 }
@@ -68,7 +70,7 @@ func TestSessionTokenHasOneSpelling(t *testing.T) {
 
 func TestReleasedTokensStayValid(t *testing.T) {
 	for _, token := range []string{"EGtJ0gAAAAAAAAAAAAAAAnTeJLtgJA4q6v_ninzwpsvtLCGb", "EGtJ0gAAAAAAAAAAAAAAmw0-jlJ9PTVudZm6b1R0RqqCsqqEZmFu"} {
-		if _, isValid := parseToken(token, "final", [][]byte{[]byte("first key")}); !isValid {
+		if _, isValid := sessiontoken.Parse(token, "final", [][]byte{[]byte("first key")}); !isValid {
 			t.Errorf("expected %s to be valid", token)
 		}
 	}
@@ -80,8 +82,8 @@ func FuzzEditedTokenIsRefused(f *testing.F) {
 	f.Add("", "", "final")
 	f.Fuzz(func(t *testing.T, subject, stream, addition string) {
 		key := []byte("key")
-		token := signToken(tokenClaims{}, audience.NormalizeSubject(subject), "final", key)
-		_, isValid := parseToken(token+addition, stream, [][]byte{key})
+		token := sessiontoken.Sign(sessiontoken.Claims{}, audience.NormalizeSubject(subject), "final", key)
+		_, isValid := sessiontoken.Parse(token+addition, stream, [][]byte{key})
 		if isUnedited := stream == "final" && addition == ""; isValid != isUnedited && !strings.Contains(stream+addition, "/") {
 			t.Errorf("stream %q and addition %q: expected valid=%t", stream, addition, isUnedited)
 		}

@@ -22,7 +22,7 @@ func TestPlayingSessionKeepsItsBackupFollowingTheStream(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, backup := newFixture(t), newColdFixture(t, "edge-2")
 		source := &countingSource{fakeSource: backup.source}
-		backup.handler.options.Source, f.handler.prober.client.Transport = source, calledEdge{backup.handler}
+		backup.handler.catalog.Source, f.handler.route.Calls.HTTP.Transport = source, calledEdge{backup.handler}
 		f.now = time.Now()
 		f.reportOtherEdges(loadWithRoom)
 		target := f.join("") + "low/index.m3u8"

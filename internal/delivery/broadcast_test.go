@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/delivery/wait"
 	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/testutil"
@@ -110,7 +111,7 @@ func TestJoinOmitsTheEndedPlaylistsOfThePreviousBroadcast(t *testing.T) {
 	second.appendRecords(segment.KindMedia, 1, "low")
 	join := f.start(joinPath, transport.Request{}).requireHeld()
 	second.appendRecords(segment.KindMedia, 1, "middle")
-	requireLadder(t, join.finishAfter(renditionTimeout, 200), "low", "middle")
+	requireLadder(t, join.finishAfter(wait.RenditionTimeout, 200), "low", "middle")
 	second.appendRecords(segment.KindEnd, 1, "low", "middle")
 	requireLadder(t, f.get(joinPath, 200), "low", "middle")
 }

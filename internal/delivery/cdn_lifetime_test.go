@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/delivery/reply"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/transport"
@@ -37,13 +38,13 @@ func TestCacheSharesErrorsThatDependOnlyOnTheURL(t *testing.T) {
 	for _, isDelayed := range []bool{false, true} {
 		f := newCDNFixture(t)
 		if isDelayed {
-			f.handler.errorLimiter.SetBurst(0)
+			f.handler.refuser.ErrorLimiter.SetBurst(0)
 		}
 		for path, status := range map[string]int{
 			"/cdn/unknown/master.m3u8": http.StatusNotFound, "/cdn/final/low/unknown": http.StatusNotFound,
 			"/cdn/final/low/index.m3u8?_HLS_msn=x": http.StatusBadRequest,
 		} {
-			requireHeader(t, f.start(path, cacheRequest).finish(status), "Cache-Control", formatSharedLifetime(time.Second))
+			requireHeader(t, f.start(path, cacheRequest).finish(status), "Cache-Control", reply.FormatSharedLifetime(time.Second))
 		}
 		ranged := cacheRequest
 		ranged.Range = "bytes=99999999-"
@@ -58,7 +59,7 @@ func TestSharedReloadOfAPartExpiresAfterOneSecond(t *testing.T) {
 	f := newPartFixture(t)
 	f.enableCDN()
 	for query, lifetime := range map[string]time.Duration{"_HLS_msn=110&_HLS_part=0": time.Second, "_HLS_msn=110": 6 * time.Second} {
-		requireHeader(t, f.start("/cdn/final/low/parts.m3u8?"+query, cacheRequest).finish(http.StatusOK), "Cache-Control", formatSharedLifetime(lifetime))
+		requireHeader(t, f.start("/cdn/final/low/parts.m3u8?"+query, cacheRequest).finish(http.StatusOK), "Cache-Control", reply.FormatSharedLifetime(lifetime))
 	}
 }
 
@@ -69,5 +70,5 @@ func TestSharedRedirectToAReplacementOmitsCMCD(t *testing.T) {
 	f.startRun(1, 105, "hd").appendRecords(segment.KindMedia, 1, "hd")
 	response := f.start("/cdn/final/high/index.m3u8?CMCD=sid%3D1&_HLS_msn=105", cacheRequest).finish(http.StatusFound)
 	requireHeader(t, response, "Location", "../hd/index.m3u8?_HLS_msn=105")
-	requireHeader(t, response, "Cache-Control", formatSharedLifetime(time.Second))
+	requireHeader(t, response, "Cache-Control", reply.FormatSharedLifetime(time.Second))
 }

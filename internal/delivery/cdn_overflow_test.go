@@ -1,6 +1,10 @@
 package delivery
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/segrelay/segrelay/internal/delivery/wait"
+)
 
 func TestPlaylistDoesNotMoveBackAtTheCDN(t *testing.T) {
 	full, lagging := newCDNFixture(t), newCDNFixture(t)
@@ -17,7 +21,7 @@ func TestPlaylistDoesNotMoveBackAtTheCDN(t *testing.T) {
 	lagging.publish("low", 110)
 	requireContains(t, reload.finish(200), "\n110-")
 
-	for msn := uint64(111); msn <= 111+listedKeyRetention; msn++ {
+	for msn := uint64(111); msn <= 111+wait.ListedKeyRetention; msn++ {
 		lagging.publish("low", msn)
 	}
 	requireHeader(t, lagging.start(location.RequestURI()+"&player=chromium", cacheRequest).finish(302), "Location", "index.m3u8?player=chromium")

@@ -20,7 +20,7 @@ func TestScriptGetsTheSamePlaylistWithPartsFromACacheAndFromAnEdge(t *testing.T)
 	}
 	session := f.join("?latency=low")
 	sessionPath, sharedPath := session+"low/parts.m3u8?", "/cdn/final/low/parts.m3u8?player=script&"
-	f.handler.setIsNotShaka(strings.Split(session, "/")[4], false)
+	f.handler.admit.Sessions.Find(strings.Split(session, "/")[4]).Script.IsNotShaka.Store(false)
 	insertSuccessor(0)
 	for _, query := range []string{"_HLS_msn=111&_HLS_part=0&_HLS_skip=YES", "_HLS_msn=105"} {
 		expected, shared := decompress(t, f.start(sessionPath+query, scriptRequest).finish(200)), f.start(sharedPath+query, cacheRequest).finish(200)

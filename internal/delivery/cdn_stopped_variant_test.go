@@ -3,6 +3,7 @@ package delivery
 import (
 	"testing"
 
+	"github.com/segrelay/segrelay/internal/delivery/player"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -21,13 +22,13 @@ func newStoppedVariantFixture(t *testing.T) *fixture {
 }
 
 func TestFFmpegLeavesAStoppedVariantThroughACDN(t *testing.T) {
-	f, query := newStoppedVariantFixture(t), appendPlayerForm("", &transport.Request{UserAgent: "Lavf/59"})
+	f, query := newStoppedVariantFixture(t), player.AppendForm("", &transport.Request{UserAgent: "Lavf/59"})
 	requireContains(t, f.start(cdnJoinPath+query, cacheRequest).finish(200), "low/index.m3u8?player=ffmpeg")
 	requireHeader(t, f.start("/cdn/final/high/index.m3u8"+query, cacheRequest).finishAfter(0, 302), "Location", "../low/index.m3u8?player=ffmpeg")
 }
 
 func TestScriptIsRefusedAStoppedVariantThroughACDN(t *testing.T) {
-	f, query := newStoppedVariantFixture(t), appendPlayerForm("", &transport.Request{FetchDestination: "empty"})
+	f, query := newStoppedVariantFixture(t), player.AppendForm("", &transport.Request{FetchDestination: "empty"})
 	requireContains(t, f.start(cdnJoinPath+query, cacheRequest).finish(200), "low/index.m3u8?player=script")
 	f.start("/cdn/final/high/index.m3u8"+query, cacheRequest).finishAfter(0, 410)
 }

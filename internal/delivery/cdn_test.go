@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/admission"
+	"github.com/segrelay/segrelay/internal/delivery/reply"
 	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/transport"
@@ -48,10 +49,10 @@ func TestEveryCDNURLIsSharedAndNeedsTheToken(t *testing.T) {
 
 func TestSharedBlockingReloadIsCachedBrieflyAfterATimeout(t *testing.T) {
 	f, path := newCDNFixture(t), "/cdn/final/low/index.m3u8?_HLS_msn=110"
-	requireHeader(t, f.start(path, cacheRequest).finishAfter(1500*time.Millisecond, 200), "Cache-Control", formatSharedLifetime(time.Second))
+	requireHeader(t, f.start(path, cacheRequest).finishAfter(1500*time.Millisecond, 200), "Cache-Control", reply.FormatSharedLifetime(time.Second))
 	held := f.start(path, cacheRequest).requireHeld()
 	f.publish("low", 110)
-	requireHeader(t, held.finishAfter(0, 200), "Cache-Control", formatSharedLifetime(6*time.Second))
+	requireHeader(t, held.finishAfter(0, 200), "Cache-Control", reply.FormatSharedLifetime(6*time.Second))
 }
 
 func TestSharedBlockingReloadWaitsLongerForAnAnnouncedSegment(t *testing.T) {

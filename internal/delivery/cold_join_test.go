@@ -19,7 +19,7 @@ func TestEdgeThatIsFullForALargerStreamLoadsAColdOneForAJoin(t *testing.T) {
 	} {
 		f := newColdFixture(t, "edge-1")
 		f.configure(func(s *Settings) { s.Limits = test.limits })
-		f.handler.controller.AdmitJoin(admission.Claim{Demand: admission.Demand{ByteRate: 60e6 / 8}, IsJoining: true})
+		f.handler.admit.Controller.AdmitJoin(admission.Claim{Demand: admission.Demand{ByteRate: 60e6 / 8}, IsJoining: true})
 		join := f.start("/join/final.m3u8", transport.Request{})
 		if isHeld := join.result.Wait != nil; isHeld != test.isHeld {
 			t.Fatalf("%+v: expected isHeld %t, got %t", test.limits, test.isHeld, isHeld)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/segrelay/segrelay/internal/delivery/player"
 	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/transport"
@@ -20,7 +21,7 @@ func TestDrainWithoutRoomRedirectsToTheCDNOrContinues(t *testing.T) {
 		expectedLocation string
 		prolongsDrain    bool
 	}{
-		"GStreamer":             {newCDNFixture, fullLoad, gstreamerRequest, 301, cdnURL + gstreamerFormName, true},
+		"GStreamer":             {newCDNFixture, fullLoad, gstreamerRequest, 301, cdnURL + player.GstreamerFormName, true},
 		"script":                {newCDNFixture, fullLoad, scriptRequest, 200, "", false},
 		"no healthy edge":       {newCDNFixture, routing.Load{}, scriptRequest, 200, "", false},
 		"GStreamer without CDN": {newPartFixture, fullLoad, gstreamerRequest, 200, "", true},
@@ -32,9 +33,9 @@ func TestDrainWithoutRoomRedirectsToTheCDNOrContinues(t *testing.T) {
 			path := f.join("") + "low/index.m3u8"
 			f.start(path, testCase.request).finish(200)
 			f.reportOtherEdges(testCase.otherLoad)
-			f.handler.isDraining.Store(true)
+			f.handler.route.DrainState.HasStarted.Store(true)
 			requireHeader(t, f.start(path, testCase.request).finish(testCase.expectedStatus), "Location", testCase.expectedLocation)
-			if actual := f.handler.drain.isRequired(f.now); actual != testCase.prolongsDrain {
+			if actual := f.handler.route.DrainState.IsRequired(f.now); actual != testCase.prolongsDrain {
 				t.Errorf("expected the request to prolong the drain: %t, got %t", testCase.prolongsDrain, actual)
 			}
 		})
@@ -50,10 +51,10 @@ func TestScriptWithoutABackupProlongsADrainWithoutRoom(t *testing.T) {
 	f.configure(func(s *Settings) { s.OtherEdges = otherEdges })
 	f.start(path, scriptRequest).finish(200)
 	f.reportOtherEdges(routing.Load{IsHealthy: true})
-	f.handler.isDraining.Store(true)
+	f.handler.route.DrainState.HasStarted.Store(true)
 	f.start(path, scriptRequest).finish(200)
 	var violation error
-	if !f.handler.drain.isRequired(f.now) {
+	if !f.handler.route.DrainState.IsRequired(f.now) {
 		violation = errors.New("expected the reload to prolong the drain")
 	}
 	testutil.ExpectFailure(t, "N400", violation)

@@ -7,6 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/delivery/edgecall"
+	"github.com/segrelay/segrelay/internal/delivery/inbound"
+	"github.com/segrelay/segrelay/internal/delivery/route"
+	"github.com/segrelay/segrelay/internal/delivery/sessiontoken"
 	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -16,7 +20,7 @@ type edgeNetwork map[string]*fixture
 
 func (n edgeNetwork) RoundTrip(request *http.Request) (*http.Response, error) {
 	status := http.StatusBadGateway
-	if strings.Contains(request.URL.Path, followCall) {
+	if strings.Contains(request.URL.Path, route.FollowCall) {
 		status = http.StatusOK // No request waits for this call, so it would race with the test.
 	} else if f := n[strings.TrimSuffix(request.URL.Host, ".invalid")]; f != nil {
 		status = f.get(request.URL.RequestURI(), 0).Status()
@@ -37,7 +41,7 @@ func newEdgeNetwork(t *testing.T) edgeNetwork {
 			s.Limits.MaxViewers, s.Self.Zone, s.OtherEdges[0].Zone, s.OtherEdges[1].Zone = 1, name, s.OtherEdges[0].Name, s.OtherEdges[1].Name
 		})
 		f.reportOtherEdges(routing.Load{JoinRoom: 10, SessionRoom: 20, IsHealthy: true})
-		f.handler.prober.client, network[name] = &http.Client{Transport: network}, f
+		f.handler.route.Calls.HTTP, network[name] = &http.Client{Transport: network}, f
 	}
 	return network
 }
@@ -59,7 +63,7 @@ func (e *exchange) finishCalls(expectedStatus int) *transport.Response {
 
 // fillReserve adds sessions of issuer until f has room for only remainingCount more.
 func (f *fixture) fillReserve(issuer *fixture, remainingCount int) {
-	for f.handler.getLoad().SessionRoom > remainingCount {
+	for f.handler.route.GetLoad().SessionRoom > remainingCount {
 		f.get(issuer.join("")+"low/index.m3u8", 200)
 	}
 }
@@ -68,18 +72,18 @@ func TestEdgeCallNeedsItsOwnToken(t *testing.T) {
 	f := newFixture(t)
 	for token, expectedStatus := range map[string]int{
 		strings.Split(f.join(""), "/")[4]: 404,
-		signToken(tokenClaims{issuedAt: f.now}, "", edgeCallDirectory+"forward/1/3", f.keys[0]): 404,
-		signToken(tokenClaims{issuedAt: f.now}, "", edgeCallDirectory+"forward/1/2", f.keys[0]): 200,
+		sessiontoken.Sign(sessiontoken.Claims{IssuedAt: f.now}, "", edgecall.Directory+"forward/1/3", f.keys[0]): 404,
+		sessiontoken.Sign(sessiontoken.Claims{IssuedAt: f.now}, "", edgecall.Directory+"forward/1/2", f.keys[0]): 200,
 	} {
-		f.get(edgeCallDirectory+token+"/forward/1/2", expectedStatus)
+		f.get(edgecall.Directory+token+"/forward/1/2", expectedStatus)
 	}
 }
 
 func TestSteeringMovesAForwardedSessionOffAFailedThirdEdge(t *testing.T) {
 	network := newEdgeNetwork(t)
 	home, backup := network["edge-1"], network["edge-2"]
-	claims := tokenClaims{issuedAt: home.now, home: home.handler.router.GetSelf().ID, backup: backup.handler.router.GetSelf().ID, zone: home.handler.router.GetSelf().ZoneID}
-	directory := "/live/final/s/" + signToken(claims, "", "final", home.keys[0]) + "/"
+	claims := sessiontoken.Claims{IssuedAt: home.now, Home: home.handler.route.Router.GetSelf().ID, Backup: backup.handler.route.Router.GetSelf().ID, Zone: home.handler.route.Router.GetSelf().ZoneID}
+	directory := "/live/final/s/" + sessiontoken.Sign(claims, "", "final", home.keys[0]) + "/"
 	home.fillReserve(newFixture(t), 0)
 	if location := parseLocation(t, home.get(directory+"low/index.m3u8", 302)); location.Host != "edge-3.invalid" {
 		t.Fatalf("expected the third edge, got %s", location)
@@ -87,7 +91,7 @@ func TestSteeringMovesAForwardedSessionOffAFailedThirdEdge(t *testing.T) {
 	delete(network, "edge-3")
 	getLoad := func(name string) routing.Load { return routing.Load{IsHealthy: network[name] != nil} }
 	backup.reportLoads(getLoad)
-	steering := backup.start(directory+steeringName+"?_HLS_pathway=home", transport.Request{}).requireHeld()
+	steering := backup.start(directory+inbound.SteeringName+"?_HLS_pathway=home", transport.Request{}).requireHeld()
 	home.reportLoads(getLoad)
 	requireContains(t, steering.finishCalls(200), `"PATHWAY-PRIORITY":["backup"`)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/delivery/route"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
@@ -24,7 +25,7 @@ func (s *faultySource) SetLocalFault(fault cache.Fault) { s.localFault.Store(&fa
 func (f *fixture) useFaultySource(status cache.LiveStatus) *faultySource {
 	source := &faultySource{fakeSource: f.source}
 	source.status.Store(&status)
-	f.handler.options.Source = source
+	f.handler.catalog.Source = source
 	return source
 }
 
@@ -38,7 +39,7 @@ func (e calledEdge) RoundTrip(request *http.Request) (*http.Response, error) {
 
 func (s *faultySource) requireLocalFault(t *testing.T, expected cache.Fault) {
 	t.Helper()
-	time.Sleep(2 * comparisonRoundCount * comparisonInterval)
+	time.Sleep(2 * route.ComparisonRoundCount * route.ComparisonInterval)
 	synctest.Wait()
 	if actual := *s.localFault.Load(); actual != expected {
 		t.Fatalf("expected the local fault %+v, got %+v", expected, actual)
@@ -49,8 +50,8 @@ func TestCutOffIsLocalOnlyWhileAnotherEdgeReachesAnOrigin(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, other, fault := newFixture(t), newColdFixture(t, "edge-2"), cache.Fault{IsCutOff: true}
 		source, otherSource := f.useFaultySource(cache.LiveStatus{LacksOrigin: true, Fault: fault}), other.useFaultySource(cache.LiveStatus{LacksOrigin: true})
-		f.handler.prober.client.Transport = calledEdge{other.handler}
-		f.handler.startFaultComparison()
+		f.handler.route.Calls.HTTP.Transport = calledEdge{other.handler}
+		f.handler.route.StartFaultComparison()
 		source.requireLocalFault(t, cache.Fault{})
 		otherSource.status.Store(&cache.LiveStatus{})
 		source.requireLocalFault(t, fault)
@@ -63,8 +64,8 @@ func TestOversizedStreamIsALocalFaultOnlyWhileAnotherEdgeServesIt(t *testing.T) 
 	synctest.Test(t, func(t *testing.T) {
 		f, other, fault := newFixture(t), newColdFixture(t, "edge-2"), cache.Fault{OversizedStream: "final"}
 		source := f.useFaultySource(cache.LiveStatus{Fault: fault})
-		f.handler.prober.client.Transport = calledEdge{other.handler}
-		f.handler.startFaultComparison()
+		f.handler.route.Calls.HTTP.Transport = calledEdge{other.handler}
+		f.handler.route.StartFaultComparison()
 		source.requireLocalFault(t, cache.Fault{})
 		other.publish("low", 100)
 		source.requireLocalFault(t, fault)
@@ -77,8 +78,8 @@ func TestOversizedStreamIsACommonFaultOnlyWhileTheOtherEdgesAreIsolatedForIt(t *
 			f, other := newFixture(t), newColdFixture(t, "edge-2")
 			other.source.isolatedStream = isolatedStream
 			source := f.useFaultySource(cache.LiveStatus{Fault: cache.Fault{OversizedStream: "final"}})
-			f.handler.prober.client.Transport = calledEdge{other.handler}
-			f.handler.startFaultComparison()
+			f.handler.route.Calls.HTTP.Transport = calledEdge{other.handler}
+			f.handler.route.StartFaultComparison()
 			source.requireLocalFault(t, expected)
 		})
 	}

@@ -10,6 +10,8 @@ import (
 
 	"github.com/segrelay/segrelay/internal/audience"
 	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/delivery/edgecall"
+	"github.com/segrelay/segrelay/internal/delivery/route"
 	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/segment"
@@ -227,4 +229,23 @@ func requireHeader(t testing.TB, response *transport.Response, name, expected st
 	if actual := response.HeaderValue(name); actual != expected {
 		t.Errorf("%s: expected %q, got %q", name, expected, actual)
 	}
+}
+
+// fixedProber returns result for the edge at baseURL, and probes the others.
+type fixedProber struct {
+	route.HealthProber
+	baseURL string
+	result  edgecall.Probe
+}
+
+func (p fixedProber) ExtendProbe(baseURL string, retention time.Duration) edgecall.Probe {
+	if baseURL == p.baseURL {
+		return p.result
+	}
+	return p.HealthProber.ExtendProbe(baseURL, retention)
+}
+
+// setProbe fixes the result of the health checks of the edge at baseURL.
+func (f *fixture) setProbe(baseURL string, result edgecall.Probe) {
+	f.handler.route.Prober = fixedProber{f.handler.route.Prober, baseURL, result}
 }

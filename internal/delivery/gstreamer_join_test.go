@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/segrelay/segrelay/internal/delivery/wait"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -32,6 +33,6 @@ func TestJoinOfGStreamerWaitsForThreeSegments(t *testing.T) {
 		run.f.start(path, request).finishAfter(0, http.StatusOK)
 
 		_, join = startJoin() // The encoder has stopped.
-		join.finishAfter(gstreamerJoinTimeout, http.StatusOK)
+		join.finishAfter(wait.GstreamerJoinTimeout, http.StatusOK)
 	}
 }

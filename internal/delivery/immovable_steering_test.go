@@ -3,6 +3,8 @@ package delivery
 import (
 	"testing"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/delivery/inbound"
 )
 
 func TestSteeringKeepsASessionThatOtherEdgesRefuse(t *testing.T) {
@@ -15,12 +17,12 @@ func TestSteeringKeepsASessionThatOtherEdgesRefuse(t *testing.T) {
 			f.reportOtherEdges(loadWithRoom)
 			directory := f.join("")
 			f.get(directory+"low/index.m3u8", 200)
-			path := directory + steeringName + "?_HLS_pathway=home"
-			f.handler.isDraining.Store(true)
+			path := directory + inbound.SteeringName + "?_HLS_pathway=home"
+			f.handler.route.DrainState.HasStarted.Store(true)
 			requireContains(t, f.get(path, 200), `"PATHWAY-PRIORITY":["backup"`)
 			changeState(f)
 			for _, isDraining := range []bool{true, false} {
-				f.handler.isDraining.Store(isDraining)
+				f.handler.route.DrainState.HasStarted.Store(isDraining)
 				requireContains(t, f.get(path, 200), `"PATHWAY-PRIORITY":["home"`, `"RELOAD-URI":"http://edge-1.invalid/`)
 			}
 		})

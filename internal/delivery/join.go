@@ -1,98 +1,87 @@
 package delivery
 
 import (
+	"slices"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/audience"
-	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/delivery/admit"
+	"github.com/segrelay/segrelay/internal/delivery/inbound"
+	"github.com/segrelay/segrelay/internal/delivery/ladder"
+	"github.com/segrelay/segrelay/internal/delivery/player"
+	"github.com/segrelay/segrelay/internal/delivery/reply"
+	"github.com/segrelay/segrelay/internal/delivery/sessiontoken"
 	"github.com/segrelay/segrelay/internal/routing"
-	"github.com/segrelay/segrelay/internal/session"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
-// serveJoin admits a viewer and returns the multivariant playlist with its session token. subject is that of its JWT, or empty.
-func (h *Handler) serveJoin(request *transport.Request, streamName, subject string, now time.Time) transport.Result {
-	settings := h.settings.Load()
-	offer, result := h.findStreamOffer(request, streamName, now)
+// serveJoin answers /join and the join URL. A viewer who chose this edge is admitted or refused, unless it drains.
+func (h *Handler) serveJoin(request *transport.Request, parsed *inbound.Route, now time.Time) transport.Result {
+	if _, isValid := inbound.FindLatency(request); !isValid {
+		return h.refuser.Refuse(request, reply.ReasonInvalidLatency, now)
+	}
+	chosen, needsDemand := h.route.RouteJoin(request, parsed.Stream, now)
+	if chosen.IsLocal {
+		return h.startSession(request, parsed, now)
+	}
+	if needsDemand {
+		if offer, result := h.wait.FindStreamOffer(request, parsed.Stream, now); offer == nil && result.Wait != nil {
+			return result
+		}
+	}
+	if result, isRouted := h.route.FollowJoinRoute(request, parsed.Stream, chosen, now); isRouted {
+		return result
+	}
+	return h.admit.RefuseJoin(request, reply.ReasonNoEdge, now)
+}
+
+// startSession admits a viewer and returns the multivariant playlist with its session token.
+func (h *Handler) startSession(request *transport.Request, parsed *inbound.Route, now time.Time) transport.Result {
+	offer, result := h.wait.FindStreamOffer(request, parsed.Stream, now)
 	if offer == nil {
 		return result
 	}
-	stream := offer.stream
-	if h.router.IsRestoringReserve() {
-		return h.forwardJoin(request, streamName, reasonFull, now)
+	stream := offer.Stream.Name // It outlives the request.
+	if h.route.Router.IsRestoringReserve() {
+		return h.forwardJoin(request, stream, now)
 	}
 	var token string
 	var backup routing.Edge
-	claims := tokenClaims{issuedAt: now, home: h.router.GetSelf().ID, zone: h.findHomeZone(request), isAuthenticated: subject != ""}
-	media := h.chooseJoinMedia(request, offer)
-	if heldDuration := now.Sub(request.ReceivedAt); h.sessions.ShouldHoldJoin(media, heldDuration) {
-		if delay := session.ComputeJoinDelay(heldDuration); delay > 0 {
-			return transport.Result{Deadline: now.Add(delay)}
-		}
-		return h.forwardJoin(request, streamName, reasonFull, now)
-	}
-	isAdmitted := h.sessions.Join(stream.Name, media, now, func() string {
-		if canFailOver(request) {
-			if chosen, exists := h.router.ChooseBackup(claims.zone); exists && settings.canSendViewersTo(chosen) {
-				backup, claims.backup = chosen, chosen.ID
-			}
-		}
-		token = signToken(claims, subject, stream.Name, h.options.GetSessionKeys()[0])
+	claims := sessiontoken.Claims{IssuedAt: now, Home: h.route.Router.GetSelf().ID, Zone: h.route.FindHomeZone(request)}
+	join := admit.Join{Offer: offer, RequestsParts: h.requestsParts(request, offer), IsPinned: h.route.IsPinned(request)}
+	listsParts, result, outcome := h.admit.AdmitJoin(request, join, func() string {
+		backup = h.route.ChooseBackup(request, claims.Zone)
+		claims.Backup = backup.ID
+		token = h.authorizer.IssueToken(claims, parsed.Subject, stream)
 		return token
-	})
-	if !isAdmitted {
-		return h.forwardJoin(request, streamName, reasonFull, now)
+	}, now)
+	switch outcome {
+	case admit.Answered:
+		return result
+	case admit.NoRoom:
+		return h.forwardJoin(request, stream, now)
 	}
-	h.metrics.joins.Inc()
-	h.startRecord(request, stream.Name, token, true, now)
-	h.pinSession(request, token)
-
-	options := playlist.MultivariantOptions{
-		Pathways:    []playlist.Pathway{{ID: homePathway, Prefix: getSessionPrefix(request, stream.Name) + token + "/"}},
-		IsAvailable: offer.listsRendition,
-		ListsParts:  media != offer.highest,
-
-		MarksDuplicates: isBrowserScript(request),
+	h.startRecord(request, stream, token, true, now)
+	response := h.renderer.RenderJoin(request, offer, token, h.route.DescribePathways(request, stream, token, backup, listsParts), now)
+	if response == nil {
+		return h.refuser.Refuse(request, reply.ReasonUpstreamTimeout, now) // The variants were removed during the call.
 	}
-	if !options.ListsParts && h.requestsParts(request, offer) {
-		h.metrics.latencyFallbacks.Inc()
-	}
-	if claims.backup != 0 {
-		options.Pathways = append(options.Pathways, playlist.Pathway{ID: backupPathway, Prefix: formatSessionURL(backup, stream.Name, token)})
-		if settings.HasContentSteering && canSteer(request, backup) {
-			options.SteeringURI = options.Pathways[0].Prefix + steeringName
-			if options.ListsParts && isBrowserScript(request) {
-				options.SteeringURI += partSteeringQuery
-			}
-			h.setIsNotShaka(token, true)
-		}
-	}
-	if settings.SharedURL != "" && !isBrowserScript(request) {
-		options.Pathways[0].Prefix = formatSessionURL(routing.Edge{URL: settings.SharedURL}, stream.Name, token)
-	}
-	source := offer.multivariant
-	if isBrowserScript(request) {
-		source, options.VariantQuery = h.prepareScriptStart(offer, options.ListsParts, claims.backup != 0, now)
-	}
-	body := playlist.RenderMultivariant(source, options)
-	if body == nil {
-		return h.refuse(request, reasonUpstreamTimeout, now) // The variants were removed during the call.
-	}
-	// A load balancer reads Segrelay-Session to keep the session on this edge.
-	result = respond(h.newPlaylistResponse(body, "no-store", acceptsGzip(request.AcceptEncoding),
-		transport.HeaderField{Name: "Segrelay-Session", Value: token}, transport.HeaderField{Name: "Segrelay-Session-Id", Value: audience.FormatSessionID(token)}))
-	result.PrecedesMedia = isBrowserScript(request)
-	return result
+	return transport.Result{Response: response, PrecedesMedia: player.IsBrowserScript(request)}
 }
 
-func (h *Handler) refuseJoin(request *transport.Request, cause reason, now time.Time) transport.Result {
-	h.metrics.refusedJoinCount.Add(1)
-	minSeconds := 0
-	if h.controller.GetStatus().HasHandshakeQueue {
-		minSeconds = minBacklogSeconds
+// ForwardJoin answers a join for which this edge has no room.
+func (h *Handler) forwardJoin(request *transport.Request, stream string, now time.Time) transport.Result {
+	if result, isRouted := h.route.ForwardJoin(request, stream, now); isRouted {
+		return result
 	}
-	if seconds := h.retries.reserveRetry(now, h.controller.GetRetryRate(), minSeconds); seconds >= minBacklogSeconds {
-		return h.refuseWith(request, reasonRetryBacklog, h.responses.errors[reasonRetryBacklog][seconds-minBacklogSeconds], now)
+	return h.admit.RefuseJoin(request, reply.ReasonFull, now)
+}
+
+// RequestsParts reports whether offer has parts and a join asks for them, by its query or by the stream's default.
+func (h *Handler) requestsParts(request *transport.Request, offer *ladder.Offer) bool {
+	if offer.Highest.WithParts == nil {
+		return false
 	}
-	return h.refuse(request, cause, now)
+	latency, _ := inbound.FindLatency(request)
+	return latency == config.LatencyLow || latency == "" && slices.Contains(h.settings.Load().LowLatencyStreams, offer.Stream.Name)
 }

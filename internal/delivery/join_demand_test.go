@@ -10,7 +10,7 @@ func TestRefusedJoinOfALargerStreamLeavesTheEdgeOpen(t *testing.T) {
 	f := newFixture(t)
 	f.configure(func(s *Settings) { s.Limits.MaxBitsPerSecond = 100e6 })
 	for _, bitsPerSecond := range []float64{200e6, 99e6} {
-		if f.handler.controller.AdmitJoin(admission.Claim{Demand: admission.Demand{ByteRate: bitsPerSecond / 8}, IsJoining: true}) {
+		if f.handler.admit.Controller.AdmitJoin(admission.Claim{Demand: admission.Demand{ByteRate: bitsPerSecond / 8}, IsJoining: true}) {
 			t.Fatalf("expected a refusal of %g bit/s", bitsPerSecond)
 		}
 		f.get("/healthz", 200)
@@ -21,6 +21,6 @@ func TestRefusedJoinOfALargerStreamLeavesTheEdgeOpen(t *testing.T) {
 func TestEdgeThatIsFullForALargerStreamAdmitsASmallerOne(t *testing.T) {
 	f := newFixture(t)
 	f.configure(func(s *Settings) { s.Limits.MaxBitsPerSecond = 100e6 })
-	f.handler.controller.AdmitJoin(admission.Claim{Demand: admission.Demand{ByteRate: 60e6 / 8}, IsJoining: true})
+	f.handler.admit.Controller.AdmitJoin(admission.Claim{Demand: admission.Demand{ByteRate: 60e6 / 8}, IsJoining: true})
 	f.get("/join/final.m3u8", 200)
 }

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/delivery/route"
 	"github.com/segrelay/segrelay/internal/routing"
 )
 
@@ -39,11 +40,11 @@ func (exitedEdge) RoundTrip(*http.Request) (*http.Response, error) { return nil,
 func TestHeldPreloadHintIsNotRefusedForAnOtherEdgeThatIsDistantOrDown(t *testing.T) {
 	for name, injectFault := range map[string]func(f *fixture, token string){
 		"distant": func(f *fixture, _ string) {
-			f.handler.prober.client.Transport = distantEdge{f.handler.prober.client.Transport, 120 * time.Millisecond}
+			f.handler.route.Calls.HTTP.Transport = distantEdge{f.handler.route.Calls.HTTP.Transport, 120 * time.Millisecond}
 		},
-		"just crashed": func(f *fixture, _ string) { f.handler.prober.client.Transport = exitedEdge{} },
+		"just crashed": func(f *fixture, _ string) { f.handler.route.Calls.HTTP.Transport = exitedEdge{} },
 		"reported as failed": func(f *fixture, token string) {
-			backup, _, _ := f.handler.router.Find(f.handler.getOtherEdgeID(token))
+			backup, _, _ := f.handler.route.Router.Find(f.handler.route.GetOtherEdgeID(token))
 			f.reportLoads(func(name string) (load routing.Load) {
 				if name != backup.Name {
 					load = loadWithRoom
@@ -54,7 +55,7 @@ func TestHeldPreloadHintIsNotRefusedForAnOtherEdgeThatIsDistantOrDown(t *testing
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				defer time.Sleep(2 * localLagRetention) // The call must end within the bubble.
+				defer time.Sleep(2 * route.LocalLagRetention) // The call must end within the bubble.
 				hint, _ := startLaggingHint(t)
 				injectFault(hint.f, strings.Split(hint.request.Path, "/")[4])
 				hint.runFor(1500 * time.Millisecond)

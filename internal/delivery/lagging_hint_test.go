@@ -6,14 +6,25 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/delivery/edgecall"
+	"github.com/segrelay/segrelay/internal/delivery/route"
+	"github.com/segrelay/segrelay/internal/delivery/wait"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
+// localLagFleet finds that the other edge lists more of rendition.
+type localLagFleet struct {
+	wait.Fleet
+	rendition string
+}
+
+func (l localLagFleet) IsLagLocal(stream, rendition, token string, now time.Time) bool {
+	return rendition == l.rendition || l.Fleet.IsLagLocal(stream, rendition, token, now)
+}
+
 // recordLocalLag acts as if the other edge had answered that it lists more of rendition.
 func (f *fixture) recordLocalLag(rendition string) {
-	comparison := &lagComparison{}
-	comparison.isLocal.Store(true)
-	f.handler.lagComparisons.Store(lagKey{"final", rendition}, comparison)
+	f.handler.wait.Fleet = localLagFleet{f.handler.wait.Fleet, rendition}
 }
 
 // silentEdge never answers a call.
@@ -39,7 +50,7 @@ func (e *exchange) runFor(duration time.Duration) time.Duration {
 // startLaggingHint returns the held request for the first part of MSN 111 on an edge that has begun to lag, and the session's other edge.
 func startLaggingHint(t *testing.T) (hint *exchange, other *fixture) {
 	f, other := newPartFixture(t), newPartFixture(t)
-	f.handler.prober.client.Transport = calledEdge{other.handler}
+	f.handler.route.Calls.HTTP.Transport = calledEdge{other.handler}
 	f.reportOtherEdges(loadWithRoom)
 	hint = f.start(f.join("?latency=low")+"low/"+f.sealPart("low", 111, 0).FileName(), transport.Request{}).requireHeld()
 	f.source.laggingStream = "final"
@@ -62,7 +73,7 @@ func TestHeldPreloadHintEndsOnceTheOtherEdgeIsAhead(t *testing.T) {
 		hint, other := startLaggingHint(t)
 		hint.runFor(300 * time.Millisecond)
 		other.store.InsertPart(other.sealPart("low", 111, 0))
-		if elapsed := hint.runFor(time.Second); elapsed > commonLagRetention+2*lagPollInterval {
+		if elapsed := hint.runFor(time.Second); elapsed > route.CommonLagRetention+2*wait.LagPollInterval {
 			t.Errorf("expected the answer after the next comparison, got it after %v", elapsed)
 		}
 		requireHeader(t, hint.finish(503), "Segrelay-Reason", "isolated")
@@ -72,9 +83,9 @@ func TestHeldPreloadHintEndsOnceTheOtherEdgeIsAhead(t *testing.T) {
 func TestHeldPreloadHintEndsIfTheOtherEdgeIsUnreachable(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		hint, _ := startLaggingHint(t)
-		hint.f.handler.prober.client.Transport = silentEdge{}
+		hint.f.handler.route.Calls.HTTP.Transport = silentEdge{}
 		hint.runFor(time.Second)
-		hint.finishAfter(lagCallTimeout, 503)
-		time.Sleep(probeTimeout) // The call must end within the bubble.
+		hint.finishAfter(route.LagCallTimeout, 503)
+		time.Sleep(edgecall.Timeout) // The call must end within the bubble.
 	})
 }

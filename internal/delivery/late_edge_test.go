@@ -48,7 +48,7 @@ func TestOnlyASevereAndLastingShortageMakesAnEdgeLateEarly(t *testing.T) {
 	}{"severe": {8, 0.3, true}, "mild": {8, 0.6, false}, "pause": {1, 0, false}} {
 		f := newBusyFixture(t)
 		f.runBacklog(test.tickCount, 500*time.Millisecond/time.Duration(test.tickCount), test.demandShare)
-		if load := f.handler.getLoad(); f.handler.IsLate() != test.isLate || !load.IsSlow {
+		if load := f.handler.route.GetLoad(); f.handler.IsLate() != test.isLate || !load.IsSlow {
 			t.Errorf("%s: expected IsSlow and IsLate %t after 500 ms, got %+v and %t", name, test.isLate, load, f.handler.IsLate())
 		}
 	}
@@ -63,7 +63,7 @@ func TestEdgeStaysSlowAfterItWasLate(t *testing.T) {
 			f.now = f.now.Add(admission.TickInterval)
 			f.handler.Tick(f.now, f.usage)
 		}
-		if load := f.handler.getLoad(); load.IsSlow != expected || load.JoinRoom <= 0 {
+		if load := f.handler.route.GetLoad(); load.IsSlow != expected || load.JoinRoom <= 0 {
 			t.Errorf("expected join room and IsSlow %t, got %+v", expected, load)
 		}
 	}

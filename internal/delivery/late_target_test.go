@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/delivery/inbound"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/transport"
@@ -16,7 +17,7 @@ func TestLateEdgeGivesAMovedViewerNoOlderPlaylist(t *testing.T) {
 		query   string
 		request transport.Request
 	}{
-		"redirected poll":             {query: "?" + listedParameter + "=109.0"},
+		"redirected poll":             {query: "?" + inbound.ListedParameter + "=109.0"},
 		"poll without a redirect":     {},
 		"blocking reload of a script": {"?_HLS_msn=110", scriptRequest},
 	} {

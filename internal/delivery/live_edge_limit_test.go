@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/delivery/inbound"
+	"github.com/segrelay/segrelay/internal/delivery/reply"
+	"github.com/segrelay/segrelay/internal/delivery/wait"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/transport"
@@ -37,11 +40,11 @@ func TestEdgeWithAnOverduePlaylistAnswers503ForWhatAnotherMayList(t *testing.T) 
 	} {
 		t.Run(name, func(t *testing.T) {
 			// The timely segment is dated ahead, so that it does not become overdue while a request is held.
-			for age, expectedStatus := range map[time.Duration]int{-missTimeout: test.timelyStatus, 20 * time.Second: test.overdueStatus} {
+			for age, expectedStatus := range map[time.Duration]int{-reply.MissTimeout: test.timelyStatus, 20 * time.Second: test.overdueStatus} {
 				f := newFixture(t)
 				f.source.mayArrive = true
 				f.publishIngestedAt(110, f.now.Add(-age))
-				f.publishIngestedAt(111, f.now.Add(missTimeout))
+				f.publishIngestedAt(111, f.now.Add(reply.MissTimeout))
 				f.get(f.join("")+test.path, expectedStatus)
 			}
 		})
@@ -65,7 +68,7 @@ func TestViewerFromAnotherEdgeGets503ForAnUnannouncedMSN(t *testing.T) {
 	reload := f.start(session+"low/index.m3u8?_HLS_msn=501", transport.Request{FetchDestination: "empty"}).requireHeld()
 	f.now = f.now.Add(time.Second)
 	f.publish("low", 110)
-	reload.finishAfter(standardReloadTimeout*time.Second, 503)
+	reload.finishAfter(inbound.StandardReloadTimeout*time.Second, 503)
 }
 
 func TestPollAfterATimedOutReloadGetsNoOlderPlaylist(t *testing.T) {
@@ -80,7 +83,7 @@ func TestPollAfterATimedOutReloadGetsNoOlderPlaylist(t *testing.T) {
 	requireContains(t, poll.finishAfter(0, 200), "120-")
 
 	f.get(session+"low/index.m3u8?_HLS_msn=5000", 503)
-	f.now = f.now.Add(seenMSNRetention)
+	f.now = f.now.Add(wait.SeenMSNRetention)
 	f.get(session+"low/index.m3u8", 200)
 }
 
@@ -88,7 +91,7 @@ func TestSegmentThatArrivesDuringItsLookupIsServed(t *testing.T) {
 	f := newFixture(t)
 	f.source.mayArrive = true
 	held := f.start(f.getSegmentPath(f.join(""), "low", 111), transport.Request{}).requireHeld()
-	f.now = f.now.Add(speculativeTimeout)
+	f.now = f.now.Add(reply.SpeculativeTimeout)
 	f.publish("low", 110)
 	f.source.onFetch = func() { f.publish("low", 111) }
 	held.finish(200)
@@ -98,7 +101,7 @@ func TestCacheGets503ForAReloadFarAheadOfAnOverduePlaylist(t *testing.T) {
 	f := newFixture(t)
 	f.configure(func(s *Settings) { s.CDN = CDNSettings{AcceptsToken: func(string) bool { return true }, Copies: 4} })
 	f.publishIngestedAt(110, f.now.Add(-20*time.Second))
-	f.start("/cdn/final/low/index.m3u8?_HLS_msn=131", cacheRequest).finishAfter(standardReloadTimeout*time.Second, 503)
+	f.start("/cdn/final/low/index.m3u8?_HLS_msn=131", cacheRequest).finishAfter(inbound.StandardReloadTimeout*time.Second, 503)
 }
 
 func TestPollOfEachRenditionAfterItsTimedOutReloadGetsNoOlderPlaylist(t *testing.T) {

@@ -20,7 +20,7 @@ func TestViewersStepDownForAnArrivalThatFitsOnlyAtTheLowestRenditions(t *testing
 	f.get(first+"high/index.m3u8", 410)
 	f.playRendition(second, "high") // One step-down suffices.
 	f.playRendition(first, "low")
-	if actual := f.handler.controller.GetStatus().DemandBitsPerSecond; actual != 7.6e6 {
+	if actual := f.handler.admit.Controller.GetStatus().DemandBitsPerSecond; actual != 7.6e6 {
 		t.Errorf("expected a demand of 7600000 bit/s, got %d", actual)
 	}
 }

@@ -3,6 +3,7 @@ package delivery
 import (
 	"testing"
 
+	"github.com/segrelay/segrelay/internal/delivery/player"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -13,7 +14,7 @@ func TestFullEdgeServesTheLowestVariantThatAPlayerCanPlay(t *testing.T) {
 		gapCount, expectedStatus int
 	}{
 		"GStreamer at one gap":     {transport.Request{UserAgent: "GStreamer"}, 1, 200},
-		"Chromium at one gap":      {transport.Request{AcceptEncoding: chromiumAcceptEncoding}, 1, 200},
+		"Chromium at one gap":      {transport.Request{AcceptEncoding: player.ChromiumAcceptEncoding}, 1, 200},
 		"other player at one gap":  {transport.Request{}, 1, 410},
 		"other player at two gaps": {transport.Request{}, 2, 200},
 		"ffmpeg at two gaps":       {ffmpegRequest, 2, 200},

@@ -4,15 +4,12 @@ import (
 	"bytes"
 	"compress/gzip"
 	"io"
-	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
 
-	"pgregory.net/rapid"
-
 	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/delivery/reply"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -61,7 +58,7 @@ func TestWrongSegmentNameIsNotAnUpstreamTimeout(t *testing.T) {
 	f.source.mayArrive = true
 	session := f.join("")
 	for _, absent := range []string{"low/105-0000000000000000.m4s", "low/109-0000000000000000.m4s", "unknown/109-0000000000000000.m4s"} {
-		f.start(session+absent, transport.Request{}).finishAfter(speculativeTimeout, 404)
+		f.start(session+absent, transport.Request{}).finishAfter(reply.SpeculativeTimeout, 404)
 	}
 }
 
@@ -91,32 +88,6 @@ func TestPlaylistRepresentations(t *testing.T) {
 	f.start(path, conditional).finish(200)
 }
 
-// TestSegmentResponsesEqualThoseOfNetHTTP compares ranges and conditions with http.ServeContent.
-func TestSegmentResponsesEqualThoseOfNetHTTP(t *testing.T) {
-	prepared := newFile("1-a.ts", []byte("0123456789"), segmentCacheControl)
-	rapid.Check(t, func(t *rapid.T) {
-		position := rapid.SampledFrom([]string{"", "0", "1", "5", "9", "10", "11", "999"})
-		first, last := position.Draw(t, "first"), position.Draw(t, "last")
-		request := transport.Request{
-			Method: "GET", Range: "bytes=" + first + "-" + last,
-			IfRange:     rapid.SampledFrom([]string{"", `"1-a.ts"`, `"other"`, `W/"1-a.ts"`}).Draw(t, "If-Range"),
-			IfNoneMatch: rapid.SampledFrom([]string{"", "", "*", `W/"1-a.ts"`, `"other"`}).Draw(t, "If-None-Match"),
-		}
-		if _, _, isValid := parseRange(request.Range, 10); !isValid || first == "" && last == "0" {
-			t.Skip("net/http refuses an invalid range instead of ignoring it, and accepts an empty suffix")
-		}
-		expected, source := httptest.NewRecorder(), httptest.NewRequest("GET", "/", nil)
-		expected.Header().Set("ETag", prepared.etag)
-		source.Header = http.Header{"Range": {request.Range}, "If-Range": {request.IfRange}, "If-None-Match": {request.IfNoneMatch}}
-		http.ServeContent(expected, source, "", time.Time{}, bytes.NewReader(prepared.body))
-		actual := prepared.selectResponse(&request)
-		if actual.Status() != expected.Code || actual.HeaderValue("Content-Range") != expected.Header().Get("Content-Range") ||
-			expected.Code < 400 && !bytes.Equal(actual.Body(), expected.Body.Bytes()) {
-			t.Fatalf("expected %d %v %q, got %d %v %q", expected.Code, expected.Header(), expected.Body, actual.Status(), actual.Header(), actual.Body())
-		}
-	})
-}
-
 func TestFilesAndMethods(t *testing.T) {
 	f := newFixture(t)
 	session := f.join("")
@@ -126,13 +97,13 @@ func TestFilesAndMethods(t *testing.T) {
 	for _, invalid := range []string{"bytes=5-1", "bytes=0-1,3-4", "items=0-1", "bytes=-", "bytes=a-"} {
 		f.start(path, transport.Request{Range: invalid}).finish(200)
 	}
-	requireHeader(t, f.start(path, transport.Request{Method: "POST"}).finish(405), "Allow", allowedMethods)
-	requireHeader(t, f.start(path, transport.Request{Method: "OPTIONS"}).finish(204), "Access-Control-Allow-Methods", allowedMethods)
+	requireHeader(t, f.start(path, transport.Request{Method: "POST"}).finish(405), "Allow", reply.AllowedMethods)
+	requireHeader(t, f.start(path, transport.Request{Method: "OPTIONS"}).finish(204), "Access-Control-Allow-Methods", reply.AllowedMethods)
 
 	for _, resource := range f.seal("low", 105, segment.KindMedia).Resources() {
 		response := f.get(session+"low/"+resource.FileName(), 200)
 		requireContains(t, response, string(resource.Data))
-		requireHeader(t, response, "Cache-Control", resourceCacheControl)
+		requireHeader(t, response, "Cache-Control", reply.ResourceCacheControl)
 	}
 	f.store.Insert(f.seal("low", 110, segment.KindGap))
 	for _, absent := range []string{
@@ -161,9 +132,9 @@ func TestColdNodeHoldsWhatAnotherNodeListed(t *testing.T) {
 	older := cold.start(home.getSegmentPath(session, "low", 107), transport.Request{}).requireHeld()
 	cold.publish("low", 107)
 	older.finishAfter(0, 200)
-	cold.start(home.getSegmentPath(session, "low", 110), transport.Request{}).finishAfter(missTimeout, 503)
-	cold.start(home.getSegmentPath(session, "low", 9000), transport.Request{}).finishAfter(missTimeout, 503)
-	cold.start(home.getSegmentPath(cold.join(""), "low", 9000), transport.Request{}).finishAfter(speculativeTimeout, 404)
+	cold.start(home.getSegmentPath(session, "low", 110), transport.Request{}).finishAfter(reply.MissTimeout, 503)
+	cold.start(home.getSegmentPath(session, "low", 9000), transport.Request{}).finishAfter(reply.MissTimeout, 503)
+	cold.start(home.getSegmentPath(cold.join(""), "low", 9000), transport.Request{}).finishAfter(reply.SpeculativeTimeout, 404)
 }
 
 func TestNodeStateGatesPlaylistsButNotSegments(t *testing.T) {
@@ -241,7 +212,7 @@ func TestResourceOfARenditionThatIsStillBeingFetchedIsNotMissing(t *testing.T) {
 	cold := newColdFixture(t, "edge-2")
 	cold.source.mayArrive = true
 	path := session + "low/" + cold.seal("low", 100, segment.KindMedia).Init.FileName()
-	cold.start(path, transport.Request{}).finishAfter(missTimeout, 503)
+	cold.start(path, transport.Request{}).finishAfter(reply.MissTimeout, 503)
 	cold.publish("low", 100)
 	cold.get(path, 200)
 	cold.get(session+"low/r-0123456789abcdef.mp4", 404)

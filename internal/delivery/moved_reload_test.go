@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/delivery/inbound"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -17,7 +18,7 @@ func TestRedirectedPollGetsNoOlderPlaylist(t *testing.T) {
 	path, newestName := source.join("")+"low/index.m3u8", source.seal("low", 109, segment.KindMedia).FileName()
 	requireContains(t, source.get(path, 200), newestName)
 	source.reportOtherEdges(loadWithRoom)
-	source.handler.isDraining.Store(true)
+	source.handler.route.DrainState.HasStarted.Store(true)
 	location := parseLocation(t, source.get(path+"?a=b", 302)).RequestURI()
 
 	held := target.start(location, transport.Request{}).requireHeld()
@@ -26,14 +27,14 @@ func TestRedirectedPollGetsNoOlderPlaylist(t *testing.T) {
 	target.start(location, transport.Request{}).finishAfter(0, 200) // Some players keep the location.
 
 	source.publish("low", 110)
-	if next := parseLocation(t, source.get(location, 302)).Query(); strings.Join(next[listedParameter], " ") != "110.0" || next.Get("a") != "b" {
-		t.Errorf("expected %s=110.0 once, and the player's query, got %v", listedParameter, next)
+	if next := parseLocation(t, source.get(location, 302)).Query(); strings.Join(next[inbound.ListedParameter], " ") != "110.0" || next.Get("a") != "b" {
+		t.Errorf("expected %s=110.0 once, and the player's query, got %v", inbound.ListedParameter, next)
 	}
 }
 
 func TestUnreachableListedEndIsRefusedAtTheMoveTimeout(t *testing.T) {
 	f := newFixture(t)
-	path := f.join("") + "low/index.m3u8?" + listedParameter + "="
+	path := f.join("") + "low/index.m3u8?" + inbound.ListedParameter + "="
 	for _, value := range []string{"110.0", "118.0"} {
 		f.start(path+value, transport.Request{}).finishAfter(8*time.Second, 503)
 	}

@@ -3,6 +3,7 @@ package delivery
 import (
 	"testing"
 
+	"github.com/segrelay/segrelay/internal/delivery/wait"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -19,7 +20,7 @@ func TestViewerOfARestartedEdgeGetsTheWholeWindow(t *testing.T) {
 	backfill(129, 121)
 	rendition := f.store.Rendition("final", "low")
 	rendition.StartPartialListing()
-	if shared, _ := selectWindow(rendition, nil); shared != nil {
+	if shared, _ := wait.SelectWindow(rendition, nil); shared != nil {
 		t.Errorf("a cache got a playlist of %d segments, expected none", len(shared.Window.Segments))
 	}
 	joined := f.join("") + "low/index.m3u8"

@@ -9,6 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/delivery/hls"
+	"github.com/segrelay/segrelay/internal/delivery/inbound"
+	"github.com/segrelay/segrelay/internal/delivery/route"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -51,8 +54,8 @@ func TestScriptWithoutHintsGetsALastPartBeforeItsSegment(t *testing.T) {
 		f := newPartFixture(t)
 		f.store.InsertPart(f.sealPart("low", 111, 0))
 		directory, lastPart := f.join("?latency=low")+"low/", f.sealPart("low", 111, 1)
-		f.start(strings.TrimSuffix(directory, "low/")+steeringName, scriptRequest).finish(200) // As from Shaka Player.
-		for range catchUpReloadCount {
+		f.start(strings.TrimSuffix(directory, "low/")+inbound.SteeringName, scriptRequest).finish(200) // As from Shaka Player.
+		for range hls.CatchUpReloadCount {
 			requireCompressedText(t, f.start(strings.TrimSuffix(directory, "low/")+"high/parts.m3u8?_HLS_msn=110&_HLS_part=1", scriptRequest).finish(200), "\n110-")
 		}
 		f.store.InsertPart(lastPart)
@@ -83,8 +86,8 @@ func TestSteeringOfPartsHasAShortTTLOnlyAfterAHold(t *testing.T) {
 	home.reportOtherEdges(loadWithRoom)
 	backup.reportOtherEdges(loadWithRoom)
 	requireContains(t, home.start(path+"&latency=low", scriptRequest).finishAfter(0, 200), `"TTL":1,`, `steering.json?latency=low"`)
-	requireContains(t, backup.start(path+"&latency=low", scriptRequest).finishAfter(steeringHoldTime, 200), `"TTL":0.1,`, `steering.json?latency=low"`)
-	requireContains(t, backup.start(path, scriptRequest).finishAfter(steeringHoldTime, 200), `"TTL":1,`)
+	requireContains(t, backup.start(path+"&latency=low", scriptRequest).finishAfter(route.SteeringHoldTime, 200), `"TTL":0.1,`, `steering.json?latency=low"`)
+	requireContains(t, backup.start(path, scriptRequest).finishAfter(route.SteeringHoldTime, 200), `"TTL":1,`)
 }
 
 func TestWindowOfAScriptIsShortAndSkipsNoRequestedSegment(t *testing.T) {

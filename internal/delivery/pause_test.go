@@ -16,7 +16,7 @@ func TestPartsStayListedForViewersWhomAPauseLeftBehind(t *testing.T) {
 		directory := f.join("?latency=low") + "low/"
 		for range 2 {
 			f.now = f.now.Add(tickInterval)
-			f.handler.sessions.Tick(f.now, admission.Usage{}, func(time.Duration) {})
+			f.handler.admit.Sessions.Tick(f.now, admission.Usage{}, func(time.Duration) {})
 		}
 		for msn := uint64(111); msn < 119; msn++ {
 			f.store.InsertPart(f.sealPart("low", msn, 0))
@@ -33,7 +33,7 @@ func TestPartsStayListedForViewersWhomAPauseLeftBehind(t *testing.T) {
 func TestPauseDoesNotUseUpAReloadsWaitForTheCatchUp(t *testing.T) {
 	f := newFixture(t)
 	path := f.join("") + "low/index.m3u8"
-	f.handler.sessions.Tick(f.now, admission.Usage{}, func(time.Duration) {})
+	f.handler.admit.Sessions.Tick(f.now, admission.Usage{}, func(time.Duration) {})
 	f.source.state = cache.StateCatchingUp
 	request := transport.Request{Method: "GET", Path: path, ReceivedAt: f.now}
 	if result := f.handler.Handle(&request, f.now.Add(5*time.Second)); result.Response != nil {

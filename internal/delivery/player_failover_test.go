@@ -12,6 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/delivery/edgecall"
+	"github.com/segrelay/segrelay/internal/delivery/inbound"
+	"github.com/segrelay/segrelay/internal/delivery/route"
 	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/transport"
@@ -41,14 +44,14 @@ func TestEachPlayerGetsItsJoinAndDrainAnswers(t *testing.T) {
 				t.Errorf("expected backup %t and shared URL %t in\n%s", testCase.hasBackup, testCase.hasSharedURL, body)
 			}
 			path := "/live/final/s/" + joined.HeaderValue("Segrelay-Session") + "/low/index.m3u8"
-			f.handler.isDraining.Store(true)
+			f.handler.route.DrainState.HasStarted.Store(true)
 			if f.start(path, testCase.request).finish(0).HeaderValue("Location") == "" {
 				t.Error("expected a redirect at the start of the drain")
 			}
-			if expected := name != "script"; f.handler.drain.isRequired(f.now) != expected {
+			if expected := name != "script"; f.handler.route.DrainState.IsRequired(f.now) != expected {
 				t.Errorf("expected the redirect to prolong the drain: %t", expected)
 			}
-			f.handler.drain.hasRedirectPeriodEnded.Store(true)
+			f.handler.route.DrainState.HasRedirectPeriodEnded.Store(true)
 			f.start(path, testCase.request).finish(testCase.finalStatus)
 		})
 	}
@@ -67,7 +70,7 @@ func TestOnlyAStalledSteeredPlayerIsInterrupted(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			directory := f.join("")
-			f.handler.steered.add(strings.Split(directory, "/")[4])
+			f.handler.steered.Add(strings.Split(directory, "/")[4])
 			f.get(directory+"high/index.m3u8", 200)
 			f.now = f.now.Add(testCase.reloadDelay)
 			reloadPath, request := directory+"high/index.m3u8?_HLS_msn=110", uncompressedScriptRequest
@@ -82,22 +85,6 @@ func TestOnlyAStalledSteeredPlayerIsInterrupted(t *testing.T) {
 	}
 }
 
-func TestEachMoveIsOfferedANewPathwayClone(t *testing.T) {
-	if actual := fmt.Sprint(listPathways(pathway{}, true, true, time.Minute)); actual != "[backup backup-12 home]" {
-		t.Errorf("expected a new clone for a player that has come back to its home pathway, got %s", actual)
-	}
-	for current, expected := range map[string][]string{
-		"":             {"home", "backup"},
-		"backup":       {"home", "home-1", "backup"},
-		"%22home-1%22": {"home-1", "backup", "backup-2"},
-		"backup-2":     {"home", "home-3", "backup-2"},
-	} {
-		if actual := listPathways(parsePathway(current), false, true, 0); fmt.Sprint(actual) != fmt.Sprint(expected) {
-			t.Errorf("from %q: expected %v, got %v", current, expected, actual)
-		}
-	}
-}
-
 func TestClientThatLacksSkippedEntriesGetsTheWholePlaylist(t *testing.T) {
 	f := newFixture(t)
 	path := f.join("") + "low/index.m3u8?_HLS_skip=YES&_HLS_msn="
@@ -109,13 +96,13 @@ func TestSteeringOfPartsLeavesAnExitedEdgeBeforeTheReports(t *testing.T) {
 	for wasUp, expectedPriority := range map[bool]string{true: `["backup",`, false: `["home",`} {
 		home, backup := newFixture(t), newColdFixture(t, "edge-2")
 		home.configure(func(s *Settings) { s.OtherEdges = s.OtherEdges[:1] })
-		path := home.join("") + steeringName + partSteeringQuery
+		path := home.join("") + inbound.SteeringName + route.PartSteeringQuery
 		homeServer := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 		backup.configure(func(s *Settings) { s.OtherEdges = []routing.Edge{{Name: "edge-1", URL: homeServer.URL}} })
 		backup.reportOtherEdges(loadWithRoom)
 		waitForCheck := func(isUp bool) {
 			testutil.WaitUntil(t, 10*time.Second, func() error {
-				if result := backup.handler.prober.getResult(homeServer.URL); result.isUp != isUp || result.isDown == isUp {
+				if result := backup.handler.route.Prober.ExtendProbe(homeServer.URL, edgecall.ProbeRetention); result.IsUp != isUp || result.IsDown == isUp {
 					return fmt.Errorf("expected isUp=%t, got %+v", isUp, result)
 				}
 				return nil
@@ -133,11 +120,11 @@ func TestSteeringOfPartsLeavesAnExitedEdgeBeforeTheReports(t *testing.T) {
 func TestSteeringLeavesAnEdgeThatRestartedBetweenTwoRequests(t *testing.T) {
 	home, backup := newFixture(t), newColdFixture(t, "edge-2")
 	home.configure(func(s *Settings) { s.OtherEdges = s.OtherEdges[:1] })
-	path := home.join("") + steeringName
+	path := home.join("") + inbound.SteeringName
 	homeServer := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	defer homeServer.Close()
 	var dialCount atomic.Int32
-	backup.handler.prober.client.Transport = &http.Transport{DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
+	backup.handler.route.Calls.HTTP.Transport = &http.Transport{DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
 		if dialCount.Add(1) == 1 {
 			return nil, syscall.ECONNREFUSED
 		}
@@ -146,7 +133,7 @@ func TestSteeringLeavesAnEdgeThatRestartedBetweenTwoRequests(t *testing.T) {
 	backup.configure(func(s *Settings) { s.OtherEdges = []routing.Edge{{Name: "edge-1", URL: homeServer.URL}} })
 	backup.reportOtherEdges(loadWithRoom)
 	testutil.WaitUntil(t, 10*time.Second, func() error {
-		if result := backup.handler.prober.getResult(homeServer.URL); !result.isUp {
+		if result := backup.handler.route.Prober.ExtendProbe(homeServer.URL, edgecall.ProbeRetention); !result.IsUp {
 			return fmt.Errorf("expected isUp, got %+v", result)
 		}
 		return nil

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/segrelay/segrelay/internal/delivery/ladder"
 	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/testutil"
@@ -90,7 +91,7 @@ func TestLowerVariantHasTheSameKindsOfTracks(t *testing.T) {
 		multivariant.Entries = append(multivariant.Entries, segment.MultivariantEntry{Tag: playlist.TagStreamInf, Attributes: attributes, Rendition: rendition})
 	}
 	for rendition, expected := range map[string]string{"high": "low", "mid": "low", "low": "", "silent": "", "unknown": ""} {
-		if actual := findLowerVariant(&multivariant, rendition); actual != expected {
+		if actual := ladder.FindLowerVariant(&multivariant, rendition); actual != expected {
 			t.Errorf("%s: expected %q, got %q", rendition, expected, actual)
 		}
 	}

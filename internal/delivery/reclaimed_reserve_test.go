@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/segrelay/segrelay/internal/admission"
+	"github.com/segrelay/segrelay/internal/delivery/player"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -13,7 +14,7 @@ func TestViewerWhomAGapMovedIntoTheReserveYieldsToArrivals(t *testing.T) {
 		request                  transport.Request
 		gapCount, expectedStatus int
 	}{
-		"Chromium at one gap":      {transport.Request{AcceptEncoding: chromiumAcceptEncoding}, 1, 302},
+		"Chromium at one gap":      {transport.Request{AcceptEncoding: player.ChromiumAcceptEncoding}, 1, 302},
 		"other player at two gaps": {transport.Request{}, 2, 410},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -41,7 +42,7 @@ func TestViewerWhomAGapMovedIntoTheReserveYieldsToArrivals(t *testing.T) {
 			f.get(source.join("")+"low/index.m3u8", 503)
 			f.start(directory+"high/index.m3u8", test.request).finish(test.expectedStatus)
 			f.start(directory+"low/index.m3u8", test.request).finish(200)
-			if actual := f.handler.controller.GetStatus().DemandBitsPerSecond; actual != 6.4e6 {
+			if actual := f.handler.admit.Controller.GetStatus().DemandBitsPerSecond; actual != 6.4e6 {
 				t.Errorf("expected a demand of 6400000 bit/s, got %d", actual)
 			}
 		})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/admission"
+	"github.com/segrelay/segrelay/internal/delivery/sessiontoken"
 	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -24,7 +25,7 @@ func newNetworkWithJoinedSession(t *testing.T, join transport.Request, rendition
 }
 
 func (n edgeNetwork) findBackup(directory string) *fixture {
-	backup, _, _ := n["edge-1"].handler.router.Find(readClaims(strings.Split(directory, "/")[4]).backup)
+	backup, _, _ := n["edge-1"].handler.route.Router.Find(sessiontoken.ReadClaims(strings.Split(directory, "/")[4]).Backup)
 	return n[backup.Name]
 }
 
@@ -34,7 +35,7 @@ func redirectToStaleSession(t *testing.T) (target *fixture, directory, uri strin
 	network, directory := newNetworkWithoutSwitchRoom(t)
 	home := network["edge-1"]
 	home.playRendition(directory, "high")
-	home.handler.isDraining.Store(true)
+	home.handler.route.DrainState.HasStarted.Store(true)
 	location := parseLocation(t, home.start(directory+"high/index.m3u8", transport.Request{}).finishCalls(302))
 	target = network[strings.TrimSuffix(location.Host, ".invalid")]
 	target.reportOtherEdges(routing.Load{})
@@ -58,7 +59,7 @@ func TestRedirectOfASwitchDoesNotAdmitIt(t *testing.T) {
 	network, directory := newNetworkWithoutSwitchRoom(t)
 	home := network["edge-1"]
 	home.playRendition(directory, "low")
-	home.handler.isDraining.Store(true)
+	home.handler.route.DrainState.HasStarted.Store(true)
 	location := parseLocation(t, home.start(directory+"high/index.m3u8", transport.Request{}).finishCalls(302))
 	target := network[strings.TrimSuffix(location.Host, ".invalid")]
 	target.playRendition(directory, "low")
@@ -99,13 +100,13 @@ func TestIdleSessionThatMayHavePlayedElsewhereGetsAnyVariant(t *testing.T) {
 		network, directory := newNetworkWithJoinedSession(t, transport.Request{}, "low")
 		home, backup := network["edge-1"], network.findBackup(directory)
 		home.expireSessions()
-		backup.handler.controller.SetFixedDemand(admission.Demand{ByteRate: 10e6 / 8})
+		backup.handler.admit.Controller.SetFixedDemand(admission.Demand{ByteRate: 10e6 / 8})
 		backup.reportLoads(func(name string) routing.Load {
 			return routing.Load{JoinRoom: 10, SessionRoom: 20, IsHealthy: name != "edge-1"}
 		})
 		backup.get(directory+"low/index.m3u8", 302) // Its target has no record, as after a restart.
-		home.handler.prober.client.Transport = relayingNetwork{backup}
-		backup.handler.prober.client.Transport = network
+		home.handler.route.Calls.HTTP.Transport = relayingNetwork{backup}
+		backup.handler.route.Calls.HTTP.Transport = network
 		home.requestPlaylist(directory, "high", 200)
 	})
 }

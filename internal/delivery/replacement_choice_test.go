@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/segrelay/segrelay/internal/delivery/ladder"
 	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/transport"
@@ -59,7 +60,7 @@ func TestRedirectKeepsTheCodecs(t *testing.T) {
 	run, names := f.startLadderRun(0, 100, "", mixedCodecLadder...)
 	run.appendRecords(segment.KindMedia, 5, names...)
 	path := f.join("") + "high/index.m3u8"
-	if lower := findLowerVariant(run.template.Multivariant, "high"); lower != "low" {
+	if lower := ladder.FindLowerVariant(run.template.Multivariant, "high"); lower != "low" {
 		t.Errorf("expected low as the variant below high, got %q", lower)
 	}
 	run.appendRecords(segment.KindMedia, 2, "hevc", "dolby", "low")
@@ -104,7 +105,7 @@ func TestStoppedAudioVariantIsReplacedOnlyByTheSameContent(t *testing.T) {
 	}, languageLadder...)...)
 	run.appendRecords(segment.KindMedia, 5, names...)
 	path := f.join("") + "en/index.m3u8"
-	if lower := findLowerVariant(run.template.Multivariant, "de"); lower != "" {
+	if lower := ladder.FindLowerVariant(run.template.Multivariant, "de"); lower != "" {
 		t.Errorf("expected no variant below de, got %q", lower)
 	}
 	run.appendRecords(segment.KindMedia, 4, "video", "de", "commentary", "en-low")

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/delivery/inbound"
+	"github.com/segrelay/segrelay/internal/delivery/ladder"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -80,7 +82,7 @@ func TestReconnectingAudioKeepsItsPlaylist(t *testing.T) {
 	}
 
 	// The playlist must not stay frozen after the publisher's last gap.
-	restarted.appendRecords(segment.KindMedia, gapTimeout, "low")
+	restarted.appendRecords(segment.KindMedia, ladder.GapTimeout, "low")
 	f.get(path, 410)
 }
 
@@ -141,7 +143,7 @@ func TestRedirectedScriptGetsPartsWithTheirDirectory(t *testing.T) {
 	f := newPartFixture(t)
 	session := f.join("?latency=low")
 	f.store.InsertPart(f.sealPart("low", 111, 0))
-	for query, prefix := range map[string]string{"": "", "?" + replacementParameter + "=1": "../low/"} {
+	for query, prefix := range map[string]string{"": "", "?" + inbound.ReplacementParameter + "=1": "../low/"} {
 		response := f.start(session+"low/parts.m3u8"+query, scriptRequest).finish(200)
 		requireCompressedText(t, response, `URI="`+prefix+f.sealPart("low", 111, 0).FileName())
 		requireCompressedText(t, response, `TYPE=PART,URI="`+prefix+f.sealPart("low", 111, 1).FileName())

@@ -34,7 +34,7 @@ func (f *fixture) requireViewerFor(duration time.Duration) {
 	f.t.Helper()
 	for elapsed := time.Duration(0); elapsed < duration; elapsed += admission.TickInterval {
 		f.now = f.now.Add(admission.TickInterval)
-		if f.handler.Tick(f.now, admission.Usage{}); f.handler.controller.GetStatus().Viewers != 1 {
+		if f.handler.Tick(f.now, admission.Usage{}); f.handler.admit.Controller.GetStatus().Viewers != 1 {
 			f.t.Fatalf("expected the reservation to last %v, got %v", duration, elapsed)
 		}
 	}

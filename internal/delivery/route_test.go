@@ -9,6 +9,10 @@ import (
 
 	"github.com/segrelay/segrelay/internal/admission"
 	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/delivery/edgecall"
+	"github.com/segrelay/segrelay/internal/delivery/inbound"
+	"github.com/segrelay/segrelay/internal/delivery/reply"
+	"github.com/segrelay/segrelay/internal/delivery/sessiontoken"
 	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -94,7 +98,7 @@ func TestZonesWhoseNamesShareAHashAreDistinct(t *testing.T) {
 	for _, names := range [][2]string{{"zone-246", "zone-428"}, {"zone-428", "zone-246"}} {
 		f := newFixture(t)
 		f.configure(func(s *Settings) { s.Self.Zone, s.OtherEdges[0].Zone = names[0], names[1] })
-		zones = append(zones, readClaims(strings.Split(f.join(""), "/")[4]).zone)
+		zones = append(zones, sessiontoken.ReadClaims(strings.Split(f.join(""), "/")[4]).Zone)
 	}
 	if zones[0] == zones[1] {
 		t.Errorf("expected two zone IDs in the session tokens, got %v", zones)
@@ -109,7 +113,7 @@ func TestFullNetworkAdmitsJoinsAfterBothOriginsFail(t *testing.T) {
 	table := f.reportOtherEdges(routing.Load{IsHealthy: true})
 	f.get(joinPath, 503)
 	for _, edge := range f.settings.OtherEdges {
-		f.handler.prober.probes[edge.URL] = &probe{isUp: true}
+		f.setProbe(edge.URL, edgecall.Probe{IsUp: true})
 	}
 	f.source.hasTimelyStream = false
 	for range time.Minute / admission.TickInterval { // The viewer's session expires.
@@ -127,11 +131,11 @@ func TestEditedViaNeverAdmitsAJoin(t *testing.T) {
 			f := newFixture(t)
 			f.configure(func(s *Settings) { s.Limits.MaxViewers = 1 })
 			f.reportOtherEdges(routing.Load{JoinRoom: otherJoinRoom, IsHealthy: true})
-			f.get(edgeCallDirectory+signToken(tokenClaims{issuedAt: f.now}, "", edgeCallDirectory+"hold/join", f.keys[0])+"/hold/join", 0)
+			f.get(edgecall.Directory+sessiontoken.Sign(sessiontoken.Claims{IssuedAt: f.now}, "", edgecall.Directory+"hold/join", f.keys[0])+"/hold/join", 0)
 			if f.get(joinPath, 0).Status() == 200 {
 				f.get(joinPath, 503)
 			}
-			f.get(joinPath+"?"+viaParameter+"="+routing.Via{1, 2, 3, 4}[:length].String(), 503)
+			f.get(joinPath+"?"+inbound.ViaParameter+"="+routing.Via{1, 2, 3, 4}[:length].String(), 503)
 		}
 	}
 }
@@ -168,7 +172,7 @@ func TestLaggingEdgeForwardsSessionsIfAnotherEdgeHasRoom(t *testing.T) {
 	f.source.laggingStream = "final"
 	f.reportOtherEdges(routing.Load{IsHealthy: true})
 	f.get(path, 200)
-	if room := f.handler.getLoad().SessionRoom; room != 0 {
+	if room := f.handler.route.GetLoad().SessionRoom; room != 0 {
 		t.Errorf("expected a lagging edge to report SessionRoom 0, got %d", room)
 	}
 
@@ -231,15 +235,15 @@ func TestLaggingEdgeEndsTheWaitForMediaThatItLacks(t *testing.T) {
 	f.get(f.getSegmentPath(session, "low", 109), 200)
 	f.get(f.getSegmentPath(session, "low", 110), 503)
 	f.reportOtherEdges(routing.Load{IsHealthy: true})
-	f.start(f.getSegmentPath(session, "low", 110), transport.Request{}).finishAfter(missTimeout, 503)
+	f.start(f.getSegmentPath(session, "low", 110), transport.Request{}).finishAfter(reply.MissTimeout, 503)
 }
 
 func TestEdgeThatWasCutOffSteersNoPlayerToItself(t *testing.T) {
 	for hadLiveMedia, expected := range map[bool]string{false: `"PATHWAY-PRIORITY":["backup"`, true: `"PATHWAY-PRIORITY":["home"`} {
-		path, backup := newFixture(t).join("")+steeringName, newColdFixture(t, "edge-2")
+		path, backup := newFixture(t).join("")+inbound.SteeringName, newColdFixture(t, "edge-2")
 		backup.configure(func(s *Settings) { s.Self.Zone = "a" })
 		for _, edge := range backup.settings.OtherEdges {
-			backup.handler.prober.probes[edge.URL] = &probe{isDown: true}
+			backup.setProbe(edge.URL, edgecall.Probe{IsDown: true})
 		}
 		backup.source.hasTimelyStream = hadLiveMedia
 		backup.reportOtherEdges(loadWithRoom)

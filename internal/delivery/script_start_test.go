@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/delivery/inbound"
 	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/testutil"
@@ -87,7 +88,7 @@ func TestScriptStartsEarlyEnoughForMarkersHoldBackAndRewinding(t *testing.T) {
 	} {
 		f := newColdFixture(t, "edge-1")
 		f.store = cache.NewStore(cache.Limits{ListedSegments: testCase.listedCount, RetainedSegments: 63})
-		f.handler.options.Store = f.store
+		f.handler.catalog.Store = f.store
 		for msn := uint64(100); msn < 140; msn++ {
 			f.publishEdited(msn, func(record *segment.Record) string { testCase.edit(record); return "media" })
 		}
@@ -185,7 +186,7 @@ func TestStartOffsetIncludesTheHintOnlyForShakaPlayer(t *testing.T) {
 	for steeringQuery, expectedOffset := range map[string]string{"?_HLS_pathway=home": "4", "": "4.25"} {
 		_, target := f.joinAsScript("?latency=low")
 		directory, _, _ := strings.Cut(target, "/low/")
-		f.start(directory+"/"+steeringName+steeringQuery, scriptRequest).finishAfter(0, 200)
+		f.start(directory+"/"+inbound.SteeringName+steeringQuery, scriptRequest).finishAfter(0, 200)
 		requireCompressedText(t, f.start(target, scriptRequest).finishAfter(0, 200), "#EXT-X-START:TIME-OFFSET="+expectedOffset+",")
 	}
 }
@@ -247,7 +248,7 @@ func TestShakaPlayerStartsWhereAShortPlaylistBegins(t *testing.T) {
 		})
 		_, target := f.joinAsScript("")
 		directory, _, _ := strings.Cut(target, "/low/")
-		f.start(directory+"/"+steeringName+testCase.steeringQuery, scriptRequest).finish(200)
+		f.start(directory+"/"+inbound.SteeringName+testCase.steeringQuery, scriptRequest).finish(200)
 		for index := range testCase.newSegmentCount {
 			f.publish("low", 111+index)
 		}

@@ -17,6 +17,10 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/delivery/inbound"
+	"github.com/segrelay/segrelay/internal/delivery/reply"
+	"github.com/segrelay/segrelay/internal/delivery/route"
+	"github.com/segrelay/segrelay/internal/delivery/wait"
 	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/session/jwtauth"
 	"github.com/segrelay/segrelay/internal/transport"
@@ -49,7 +53,7 @@ func TestJoinListsBackupsForPlayersThatUseThem(t *testing.T) {
 func TestJoinWaitsForTheAnnouncementOfANewStream(t *testing.T) {
 	f := newColdFixture(t, "edge-1")
 	f.source.hasEmptyCatalog = true
-	f.start(joinPath, transport.Request{}).finishAfter(speculativeTimeout, 404)
+	f.start(joinPath, transport.Request{}).finishAfter(reply.SpeculativeTimeout, 404)
 
 	join := f.start(joinPath, transport.Request{}).requireHeld()
 	f.source.hasEmptyCatalog = false
@@ -61,7 +65,7 @@ func TestJoinWaitsForTheAnnouncementOfANewStream(t *testing.T) {
 func TestJoinWaitsBrieflyForAMissingRendition(t *testing.T) {
 	f := newColdFixture(t, "edge-1")
 	f.publish("low", 100)
-	if body := f.start(joinPath, transport.Request{}).finishAfter(renditionTimeout, 200).Body(); strings.Contains(string(body), "/high/") {
+	if body := f.start(joinPath, transport.Request{}).finishAfter(wait.RenditionTimeout, 200).Body(); strings.Contains(string(body), "/high/") {
 		t.Errorf("expected only the rendition that the node holds, got\n%s", body)
 	}
 	f.start(joinPath, transport.Request{}).finishAfter(0, 200)
@@ -71,7 +75,7 @@ func TestJoinDoesNotOmitARenditionThatIsBeingFetched(t *testing.T) {
 	f := newColdFixture(t, "edge-1")
 	f.source.mayArrive = true
 	f.publish("low", 100)
-	f.start(joinPath, transport.Request{}).finishAfter(loadTimeout, 503)
+	f.start(joinPath, transport.Request{}).finishAfter(wait.LoadTimeout, 503)
 	retry := f.start(joinPath, transport.Request{}).requireHeld()
 	f.publish("high", 100)
 	requireContains(t, retry.finishAfter(0, 200), "/low/", "/high/")
@@ -152,12 +156,12 @@ func TestFrequentErrorsAreDelayedAndRetriesSpread(t *testing.T) {
 	f := newFixture(t)
 	f.configure(func(s *Settings) { s.Limits.MaxViewers = 1 })
 	session := f.join("")
-	for index := range immediateErrorBurst {
-		expected := map[bool]string{true: "full", false: "retry-backlog"}[index < minBacklogSeconds*int(f.handler.controller.GetRetryRate())]
+	for index := range reply.ImmediateErrorBurst {
+		expected := map[bool]string{true: "full", false: "retry-backlog"}[index < reply.MinBacklogSeconds*int(f.handler.admit.Controller.GetRetryRate())]
 		requireHeader(t, f.start(joinPath, transport.Request{}).finishAfter(0, 503), "Segrelay-Reason", expected)
 	}
 	f.start(session+"low/index.m3u8", transport.Request{}).finishAfter(0, 200)
-	f.start(joinPath, transport.Request{}).finishAfter(errorDelay, 503)
+	f.start(joinPath, transport.Request{}).finishAfter(reply.ErrorDelay, 503)
 }
 
 func TestDrainRedirectsPlaylistsAndJoinsAndPreservesTheBackup(t *testing.T) {
@@ -165,7 +169,7 @@ func TestDrainRedirectsPlaylistsAndJoinsAndPreservesTheBackup(t *testing.T) {
 	f.reportOtherEdges(routing.Load{JoinRoom: 10, SessionRoom: 20, IsHealthy: true})
 	joined := f.get(joinPath, 200)
 	session := "/live/final/s/" + joined.HeaderValue("Segrelay-Session") + "/"
-	f.handler.isDraining.Store(true)
+	f.handler.route.DrainState.HasStarted.Store(true)
 	location := f.get(session+"low/index.m3u8?_HLS_msn=110", 302).HeaderValue("Location")
 	targetURL, _, hasSamePath := strings.Cut(location, session+"low/index.m3u8?_HLS_msn=110&")
 	if !hasSamePath || !strings.HasPrefix(targetURL, "http://edge-") || targetURL == f.settings.Self.URL || strings.Contains(string(joined.Body()), targetURL) {
@@ -183,13 +187,13 @@ func TestDrainRedirectsPlaylistsAndJoinsAndPreservesTheBackup(t *testing.T) {
 func TestSteeringPrefersTheBackupOnlyWhenHomeFailsACheck(t *testing.T) {
 	home, backup := newFixture(t), newColdFixture(t, "edge-2")
 	home.configure(func(s *Settings) { s.OtherEdges = s.OtherEdges[:1] })
-	path := home.join("") + steeringName
+	path := home.join("") + inbound.SteeringName
 	requireContains(t, home.start(path, transport.Request{}).finishAfter(0, 200), `["home","backup"]`, `"RELOAD-URI":"http://edge-2.invalid`+path)
 
 	homeServer := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	defer homeServer.Close()
 	backup.configure(func(s *Settings) { s.OtherEdges = []routing.Edge{{Name: "edge-1", URL: homeServer.URL}} })
-	requireContains(t, backup.start(path, transport.Request{}).finishAfter(extendedHoldTime, 200), `["home","backup"]`)
+	requireContains(t, backup.start(path, transport.Request{}).finishAfter(route.ExtendedHoldTime, 200), `["home","backup"]`)
 	requireContains(t, backup.start(path+`?_HLS_pathway=%22backup%22`, transport.Request{}).finishAfter(0, 200), `["backup","home"]`)
 
 	held := backup.start(path, transport.Request{}).requireHeld()

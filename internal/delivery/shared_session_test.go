@@ -22,12 +22,12 @@ func countSharedResponses(t *testing.T, edgeCount int) (responseCount int) {
 			for edge.start(path, transport.Request{}).result.Response != nil {
 				responseCount += second / 20
 			}
-			edge.handler.options.Audience.Tick(edge.now)
-			reports = append(reports, edge.handler.options.Audience.GetReport())
+			edge.handler.audience.Tick(edge.now)
+			reports = append(reports, edge.handler.audience.GetReport())
 		}
 		rules := subjects.AddReports(reports, func(string) int { return 0 }, edges[0].now)
 		for _, edge := range edges {
-			edge.handler.options.Audience.Limits.Merge(rules)
+			edge.handler.audience.Limits.Merge(rules)
 		}
 	}
 	return responseCount

@@ -3,6 +3,7 @@ package delivery
 import (
 	"testing"
 
+	"github.com/segrelay/segrelay/internal/delivery/inbound"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
@@ -16,7 +17,7 @@ func TestStepDownKeepsTheListedEndOnlyForTheSameNumbers(t *testing.T) {
 		directory := f.join("")
 		f.playRendition(directory, "low")
 		f.configure(func(settings *Settings) { settings.Limits.MaxBitsPerSecond = 2e6 })
-		target := directory + "high/index.m3u8?" + listedParameter + "=" + listedEnd{msn: highFirstMSN + 9}.String()
+		target := directory + "high/index.m3u8?" + inbound.ListedParameter + "=" + inbound.ListedEnd{MSN: highFirstMSN + 9}.String()
 		requireHeader(t, f.start(target, transport.Request{UserAgent: "GStreamer"}).finish(302), "Location", expectedLocation)
 	}
 }

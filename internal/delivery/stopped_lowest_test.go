@@ -12,7 +12,7 @@ func TestStoppedVariantIsNoTargetOfAStepDown(t *testing.T) {
 		f.store.Insert(f.seal("low", msn, segment.KindGap))
 		f.publish("high", msn)
 	}
-	if media := f.handler.describeMedia(&f.store.Rendition("final", "high").Head().Record); media.MinDemand != media.Demand {
+	if media := f.handler.catalog.DescribeMedia(&f.store.Rendition("final", "high").Head().Record); media.MinDemand != media.Demand {
 		t.Errorf("expected high to be the lowest variant with %+v, got %+v", media.Demand, media.MinDemand)
 	}
 }

@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/admission"
+	"github.com/segrelay/segrelay/internal/delivery/edgecall"
+	"github.com/segrelay/segrelay/internal/delivery/route"
+	"github.com/segrelay/segrelay/internal/delivery/sessiontoken"
 	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -19,9 +22,9 @@ func newNetworkWithoutSwitchRoom(t *testing.T) (network edgeNetwork, directory s
 		f.configure(func(s *Settings) { s.Limits = admission.Limits{MaxBitsPerSecond: 5e6, ReserveRatio: 1} })
 		f.reportOtherEdges(routing.Load{JoinRoom: 10, SessionRoom: 20, IsHealthy: true})
 	}
-	home := network["edge-1"].handler.router.GetSelf()
-	claims := tokenClaims{issuedAt: network["edge-1"].now, home: home.ID, backup: network["edge-2"].handler.router.GetSelf().ID, zone: home.ZoneID}
-	return network, "/live/final/s/" + signToken(claims, "", "final", network["edge-1"].keys[0]) + "/"
+	home := network["edge-1"].handler.route.Router.GetSelf()
+	claims := sessiontoken.Claims{IssuedAt: network["edge-1"].now, Home: home.ID, Backup: network["edge-2"].handler.route.Router.GetSelf().ID, Zone: home.ZoneID}
+	return network, "/live/final/s/" + sessiontoken.Sign(claims, "", "final", network["edge-1"].keys[0]) + "/"
 }
 
 func (f *fixture) requestPlaylist(directory, rendition string, expectedStatus int) {
@@ -40,7 +43,7 @@ func (f *fixture) expireSessions() {
 		f.now = f.now.Add(admission.TickInterval + 100*time.Millisecond)
 		f.handler.Tick(f.now, admission.Usage{})
 	}
-	if count := f.handler.controller.GetStatus().Viewers; count != 0 {
+	if count := f.handler.admit.Controller.GetStatus().Viewers; count != 0 {
 		f.t.Fatalf("expected no viewers after the idle timeout, got %d", count)
 	}
 }
@@ -84,10 +87,10 @@ func (hungTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 func TestArrivalWaitsForAHungEdgeOnlyUntilItIsReportedDown(t *testing.T) {
-	for isHealthy, expectedDuration := range map[bool]time.Duration{true: probeTimeout, false: routing.ExchangeInterval / 5} {
+	for isHealthy, expectedDuration := range map[bool]time.Duration{true: edgecall.Timeout, false: routing.ExchangeInterval / 5} {
 		network, directory := newNetworkWithoutSwitchRoom(t)
 		backup := network["edge-2"]
-		backup.handler.prober.client = &http.Client{Transport: hungTransport{}}
+		backup.handler.route.Calls.HTTP = &http.Client{Transport: hungTransport{}}
 		arrival := backup.start(directory+"high/index.m3u8", transport.Request{}).requireHeld()
 		backup.reportOtherEdges(routing.Load{IsHealthy: isHealthy})
 		arrival.finishAfter(expectedDuration, 200)
@@ -108,7 +111,7 @@ func TestViewerWhoSwitchedOnAThirdEdgeKeepsItsVariant(t *testing.T) {
 	home := network["edge-1"]
 	home.playRendition(directory, "low")
 	home.expireSessions()
-	network["edge-3"].handler.prober.client = &http.Client{Transport: hungTransport{}}
+	network["edge-3"].handler.route.Calls.HTTP = &http.Client{Transport: hungTransport{}}
 	network["edge-3"].reportOtherEdges(routing.Load{})
 	network["edge-3"].playRendition(directory, "high")
 	network["edge-2"].requestPlaylist(directory, "high", 200)
@@ -117,12 +120,12 @@ func TestViewerWhoSwitchedOnAThirdEdgeKeepsItsVariant(t *testing.T) {
 func TestCoverageCallFollowsAForwardedSession(t *testing.T) {
 	network, directory := newNetworkWithoutSwitchRoom(t)
 	home, third := network["edge-1"], network["edge-3"]
-	home.handler.controller.SetFixedDemand(admission.Demand{ByteRate: 10e6 / 8})
+	home.handler.admit.Controller.SetFixedDemand(admission.Demand{ByteRate: 10e6 / 8})
 	if location := parseLocation(t, home.get(directory+"low/index.m3u8", 302)); location.Host != "edge-3.invalid" {
 		t.Fatalf("expected the third edge, got %s", location)
 	}
 	third.playRendition(directory, "low")
-	network["edge-2"].handler.prober.client = &http.Client{Transport: relayingNetwork{home}}
+	network["edge-2"].handler.route.Calls.HTTP = &http.Client{Transport: relayingNetwork{home}}
 	network["edge-2"].requestPlaylist(directory, "high", 410)
 }
 
@@ -130,7 +133,7 @@ func TestCoverageCallFollowsAForwardedSession(t *testing.T) {
 type relayingNetwork struct{ *fixture }
 
 func (n relayingNetwork) RoundTrip(request *http.Request) (*http.Response, error) {
-	if strings.Contains(request.URL.Path, followCall) {
+	if strings.Contains(request.URL.Path, route.FollowCall) {
 		return nil, http.ErrNotSupported // No request waits for this call, so it would race with the test.
 	}
 	return &http.Response{StatusCode: n.start(request.URL.RequestURI(), transport.Request{}).finishCalls(0).Status(), Body: http.NoBody}, nil

@@ -14,8 +14,8 @@ func TestEdgeBelowAnEarlierReleaseIsolatesAnotherOnlyWhileItGetsNewSegments(t *t
 		// Every origin has failed. A stream of long segments still counts as timely.
 		status := cache.LiveStatus{IsOriginUnconfirmed: true, HasTimelyStream: true, NewSegmentAt: time.Now().Add(-1500 * time.Millisecond)}
 		source, otherSource := f.useFaultySource(cache.LiveStatus{LacksOrigin: true, Fault: fault}), other.useFaultySource(status)
-		f.handler.prober.client.Transport = calledEdge{other.handler}
-		f.handler.startFaultComparison()
+		f.handler.route.Calls.HTTP.Transport = calledEdge{other.handler}
+		f.handler.route.StartFaultComparison()
 		source.requireLocalFault(t, cache.Fault{})
 
 		status.NewSegmentAt = time.Now()

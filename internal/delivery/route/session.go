@@ -1,0 +1,155 @@
+package route
+
+import (
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/delivery/inbound"
+	"github.com/segrelay/segrelay/internal/delivery/player"
+	"github.com/segrelay/segrelay/internal/delivery/reply"
+	"github.com/segrelay/segrelay/internal/delivery/sessiontoken"
+	"github.com/segrelay/segrelay/internal/routing"
+	"github.com/segrelay/segrelay/internal/transport"
+)
+
+func describeSession(request *transport.Request, t *inbound.Target) routing.Session {
+	claims := sessiontoken.ReadClaims(t.Token)
+	return routing.Session{Key: sessiontoken.ComputeKey(t.Token), Primary: claims.Home, Backup: claims.Backup, HomeZone: claims.Zone, Via: inbound.ReadVia(request)}
+}
+
+func (s *Stage) describeReload(request *transport.Request, t *inbound.Target, now time.Time) routing.Reload {
+	directives, _ := inbound.ParseReloadDirectives(request.Query) // FindReload refuses an invalid query.
+	reload := routing.Reload{PlaylistHash: xxhash.Sum64String(t.Rendition), SegmentDuration: time.Second, AwaitedMSN: directives.MSN}
+	if rendition := s.Catalog.Store.Rendition(t.Stream, t.Rendition); rendition != nil {
+		if window := rendition.Window(); window != nil {
+			prepared := s.Renderer.PrepareWindow(rendition, window, now)
+			reload.SegmentDuration, reload.LastMSN = prepared.TargetDuration, prepared.Media.MSN
+			reload.IsOverdue = now.Sub(prepared.ListedAt) > prepared.TargetDuration*3/2
+		}
+	}
+	return reload
+}
+
+// lacksSeveralSegments reports whether request is a blocking reload for a segment before the newest. Its viewer would stall
+// before it has caught up on a late edge.
+func (s *Stage) lacksSeveralSegments(request *transport.Request, t *inbound.Target) bool {
+	directives, _ := inbound.ParseReloadDirectives(request.Query) // FindReload refuses an invalid query.
+	return directives.MSN != 0 && directives.MSN < s.Catalog.GetListedEnd(t).MSN
+}
+
+// RedirectSession returns a redirect to the same media playlist on another edge, or false if the viewer
+// stays. The segments move with the playlist. They are never redirected: this node has listed them.
+func (s *Stage) RedirectSession(request *transport.Request, t *inbound.Target, now time.Time) (transport.Result, bool) {
+	settings, claims := s.settings.Load(), sessiontoken.ReadClaims(t.Token)
+	isIsolated := s.Catalog.Source.StreamState(t.Stream) == cache.StateIsolated
+	// The reports have no state for each stream, so another edge may have forwarded the session although this one cannot serve it.
+	isMisdirected := strings.Contains(request.Query, inbound.ViaParameter) && isIsolated && s.findUnhealthyReason() == 0
+	wouldEndAt503 := isIsolated && player.IsSingleVariant(player.IdentifyRecipient(request))
+	mustMove := s.IsDraining() || s.Catalog.IsLaggingFor(t) || isMisdirected || wouldEndAt503 || t.Session.ShouldMove() && t.Session.IsJoining()
+	isExcess := !mustMove && (t.Session.ShouldMove() || s.Capacity.IsLate() && s.lacksSeveralSegments(request, t)) && t.Session.IsActive()
+	// A player without a backup would depend on two edges after a return, so it stays.
+	isDisplaced := claims.Zone != s.Router.GetSelf().ZoneID || strings.Contains(request.Query, inbound.ViaParameter)
+	mayReturn := isDisplaced && claims.Backup != 0
+	// A viewer of parts has too little buffer for an optional handshake.
+	mayRebalance := s.Router.ShouldRebalance() && claims.Backup != 0 && t.Session.IsActive() && !t.Session.IsJoining() && !t.Session.UsesParts()
+	mayMove := request.WaitCount == 0 && (mayReturn || mayRebalance || s.Router.HasPlacement(sessiontoken.ComputeKey(t.Token)))
+	if !settings.HasBackupVariants || !mustMove && !isExcess && !mayMove {
+		return transport.Result{}, false
+	}
+	if delay := s.Router.GetMoveDelay(now); isExcess && delay > 0 {
+		return transport.Result{Deadline: now.Add(delay)}, true
+	}
+	session, reload := describeSession(request, t), s.describeReload(request, t, now)
+	hop, exists := s.Router.FindForward(session, reload, now)
+	if !exists && !s.Authorizer.CanMoveSession(t.Stream, t.Token, now) {
+		return transport.Result{}, false
+	}
+	if !exists && mustMove {
+		hop, exists = s.Router.Forward(session, t.Session.IsActive(), now)
+	} else if !exists && isExcess {
+		hop, exists = s.Router.MoveExcess(session, true, now)
+	} else if !exists && mayReturn {
+		hop, exists = s.Router.ReturnHome(session, reload, func(edge routing.Edge) bool { return s.Prober.ExtendProbe(edge.URL, 2*reload.SegmentDuration).IsUp }, now)
+	}
+	if !exists && isMisdirected {
+		hop, exists = s.Router.ReturnToSender(session)
+	}
+	if !exists && mayRebalance {
+		hop, exists = s.Router.Rebalance(session, reload, now)
+	}
+	if !exists && s.IsDraining() {
+		return s.drainWithoutRoom(request, t, reload.SegmentDuration, now)
+	} else if !exists {
+		return transport.Result{}, false
+	}
+	redirect := s.moveSession(request, t, hop, now)
+	if s.IsDraining() {
+		redirect = s.adaptDrainRedirect(request, redirect, claims.Backup != 0, reload.SegmentDuration, now)
+	}
+	return reply.Respond(redirect), true
+}
+
+// ForwardOrRefuse answers the playlist request of a watching viewer for whom this edge has no room.
+func (s *Stage) ForwardOrRefuse(request *transport.Request, t *inbound.Target, now time.Time) transport.Result {
+	if s.settings.Load().HasBackupVariants && s.Authorizer.CanMoveSession(t.Stream, t.Token, now) {
+		session := describeSession(request, t)
+		if s.Capacity.IsLate() { // Another slow edge would cost the viewer a handshake, and have no more to offer.
+			if hop, exists := s.Router.MoveExcess(session, false, now); exists {
+				return reply.Respond(s.moveSession(request, t, hop, now))
+			} else if s.settings.Load().CDNURL == "" && t.Session.ReserveLowestRendition(now) {
+				return transport.Result{Deadline: now}
+			}
+		}
+		if deadline := request.ReceivedAt.Add(session.Via.GetForwardDelay()); now.Before(deadline) {
+			return transport.Result{Deadline: deadline}
+		}
+		if hop, exists := s.Router.Forward(session, false, now); exists {
+			return reply.Respond(s.moveSession(request, t, hop, now))
+		}
+	}
+	return s.overflowSession(request, t, now)
+}
+
+func (s *Stage) moveSession(request *transport.Request, t *inbound.Target, hop routing.Hop, now time.Time) *transport.Response {
+	t.Session.Release(now)
+	t.Session.Record.Load().ObserveMove(hop.Edge.Name)
+	s.redirects.Inc()
+	return newHopRedirect(s.addPlayedMSN(s.addListedEnd(request, t), t, now), inbound.FormatSessionURL(hop.Edge, t.Stream, t.Token)+t.Rendition+"/"+t.FileName, hop.Via)
+}
+
+// ForwardFromPartialWindow redirects a session that may need older entries than this node lists. One that has been redirected
+// stays, because every edge may be loading.
+func (s *Stage) ForwardFromPartialWindow(request *transport.Request, t *inbound.Target, now time.Time) (result transport.Result, isMoved bool) {
+	if described := describeSession(request, t); len(described.Via) == 0 && s.settings.Load().HasBackupVariants {
+		if hop, exists := s.Router.Forward(described, false, now); exists {
+			return reply.Respond(s.moveSession(request, t, hop, now)), true
+		}
+	}
+	return transport.Result{}, false
+}
+
+// addListedEnd returns a copy of request, which is for t's playlist, whose query tells another edge what to wait for.
+func (s *Stage) addListedEnd(request *transport.Request, t *inbound.Target) *transport.Request {
+	directives, _ := inbound.ParseReloadDirectives(request.Query) // The target refuses an invalid query.
+	end := s.Catalog.GetListedEnd(t)
+	if directives.MSN > end.MSN || !inbound.ReadListedEnd(request.Query).Precedes(end) {
+		return request
+	}
+	return inbound.ReplaceQueryValue(request, inbound.ListedParameter, end.String())
+}
+
+// addPlayedMSN returns request, or a copy whose query tells another edge that t's viewer plays the requested variant or a higher one.
+func (s *Stage) addPlayedMSN(request *transport.Request, t *inbound.Target, now time.Time) *transport.Request {
+	if rendition := s.Catalog.Store.Rendition(t.Stream, t.Rendition); rendition != nil {
+		if window := rendition.Window(); window != nil {
+			if msn := t.Session.FindPlayedMSN(&s.Renderer.PrepareWindow(rendition, window, now).Media); msn != 0 {
+				return inbound.ReplaceQueryValue(request, inbound.PlayedParameter, strconv.FormatUint(msn, 10))
+			}
+		}
+	}
+	return request
+}

@@ -93,11 +93,11 @@ func Append(earlier []Track, earlierSize int, later []Track) []Track {
 			joined = append(joined, Track{ID: next.ID, Kind: next.Kind, Timescale: next.Timescale, DecodeTime: next.DecodeTime})
 		}
 		current := &joined[index]
-		hasAllRanges := len(next.Ranges) > 0 && (len(current.Ranges) > 0 || index >= len(earlier))
-		current.Duration = measureElapsedTicks(current.DecodeTime, next.DecodeTime) + next.Duration
-		if next.Duration == 0 {
-			current.Duration = 0
+		if next.Duration == 0 && current.Duration == 0 && len(next.Ranges) == 0 {
+			continue
 		}
+		hasAllRanges := (len(next.Ranges) > 0 || next.Duration == 0) && (len(current.Ranges) > 0 || current.Duration == 0)
+		current.Duration = measureElapsedTicks(current.DecodeTime, next.DecodeTime) + next.Duration
 		ranges := append([]ByteRange(nil), current.Ranges...)
 		for _, added := range next.Ranges {
 			ranges = append(ranges, ByteRange{added[0] + int64(earlierSize), added[1]})

@@ -14,15 +14,20 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
 	tscodecs "github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/codecs"
-
-	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 var audioConfig = mpeg4audio.AudioSpecificConfig{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: 48000, ChannelConfig: 2}
 
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
 func buildSection(t testing.TB) []byte {
 	var buffer seekablebuffer.Buffer
-	testutil.Must(t, (&fmp4.Init{Tracks: []*fmp4.InitTrack{
+	requireNoError(t, (&fmp4.Init{Tracks: []*fmp4.InitTrack{
 		{ID: 1, TimeScale: 90000, Codec: &codecs.MJPEG{Width: 16, Height: 16}},
 		{ID: 2, TimeScale: 48000, Codec: &codecs.MPEG4Audio{Config: audioConfig}},
 	}}).Marshal(&buffer))
@@ -33,7 +38,7 @@ func buildSection(t testing.TB) []byte {
 func buildFragment(t testing.TB, index uint64) []byte {
 	var buffer seekablebuffer.Buffer
 	picture, audio := &fmp4.Sample{Duration: 3000, Payload: []byte("picture")}, &fmp4.Sample{Duration: 1024, Payload: []byte("audio")}
-	testutil.Must(t, (&fmp4.Part{Tracks: []*fmp4.PartTrack{
+	requireNoError(t, (&fmp4.Part{Tracks: []*fmp4.PartTrack{
 		{ID: 1, BaseTime: 1<<40 + index*6000, Samples: []*fmp4.Sample{picture, picture}},
 		{ID: 2, BaseTime: 48000 + index*1024, Samples: []*fmp4.Sample{audio}},
 	}}).Marshal(&buffer))
@@ -45,13 +50,13 @@ func buildTransportStream(t testing.TB, start int64) []byte {
 	var buffer bytes.Buffer
 	video, audio := &mpegts.Track{PID: 256, Codec: &tscodecs.H264{}}, &mpegts.Track{PID: 257, Codec: &tscodecs.MPEG4Audio{Config: audioConfig}}
 	writer := &mpegts.Writer{W: &buffer, Tracks: []*mpegts.Track{video, audio}}
-	testutil.Must(t, writer.Initialize())
+	requireNoError(t, writer.Initialize())
 	for index := range int64(4) {
 		dts := start + index*3000
-		testutil.Must(t, writer.WriteH264(video, (dts+6000)%TransportClockPeriod, dts%TransportClockPeriod, [][]byte{bytes.Repeat([]byte{5}, 400)}))
+		requireNoError(t, writer.WriteH264(video, (dts+6000)%TransportClockPeriod, dts%TransportClockPeriod, [][]byte{bytes.Repeat([]byte{5}, 400)}))
 	}
 	for index := range int64(2) {
-		testutil.Must(t, writer.WriteMPEG4Audio(audio, (start+100+index*1920)%TransportClockPeriod, [][]byte{{1, 2}}))
+		requireNoError(t, writer.WriteMPEG4Audio(audio, (start+100+index*1920)%TransportClockPeriod, [][]byte{{1, 2}}))
 	}
 	return buffer.Bytes()
 }
@@ -65,7 +70,7 @@ func TestFragmentsGiveTimesAndSampleBytes(t *testing.T) {
 	first, second := buildFragment(t, 0), buildFragment(t, 1)
 	body := slices.Concat(first, second)
 	tracks, err := Read(buildSection(t), body)
-	testutil.Must(t, err)
+	requireNoError(t, err)
 	expectedTracks := []Track{{1, KindVideo, 90000, 1 << 40, 12000, nil}, {2, KindAudio, 48000, 48000, 2048, nil}}
 	for index, expectedSamples := range []string{"picturepicturepicturepicture", "audioaudio"} {
 		actual, samples := tracks[index], ""

@@ -58,6 +58,7 @@ func (o OpenSegment) ListPartsAfter(heldPartName string) []*Part {
 func (o OpenSegment) BuildRecord() Record {
 	record := o[0].Record
 	record.Duration, record.Parts = 0, make([]PartEntry, len(o))
+	record.Media.Tracks = joinTracks(o)
 	for index, part := range o {
 		record.Parts[index] = PartEntry{Size: len(part.Body), Duration: part.Duration, IsIndependent: part.IsIndependent}
 		record.Duration += part.Duration

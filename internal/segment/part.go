@@ -13,7 +13,7 @@ import (
 const (
 	// MaxPartCount bounds the parts of one segment.
 	MaxPartCount = 1000
-	// maxPartRecordSize leaves room for Record.Parts, so that the record of every assembled segment fits.
+	// maxPartRecordSize leaves room for Record.Parts and Media.Tracks, so that the record of every assembled segment fits.
 	maxPartRecordSize = MaxRecordSize - 128*MaxPartCount
 )
 
@@ -24,7 +24,7 @@ type PartEntry struct {
 	IsIndependent bool          `json:"independent,omitempty"`
 }
 
-// PartRecord holds everything that a node needs to list and serve one part. Duration and IngestedAt are the part's.
+// PartRecord holds everything that a node needs to list and serve one part. Duration, IngestedAt and Media.Tracks are the part's.
 // The first part has the other fields of its segment's record, and later ones only those that identify the segment.
 type PartRecord struct {
 	Record
@@ -47,7 +47,7 @@ func SealPart(record PartRecord, body []byte) (*Part, error) {
 	if r := record.Record; record.Index > 0 {
 		record.Record = Record{
 			Stream: r.Stream, Rendition: r.Rendition, MSN: r.MSN, Epoch: r.Epoch, Kind: r.Kind, DiscontinuitySequence: r.DiscontinuitySequence,
-			Extension: r.Extension, Duration: r.Duration, PartTarget: r.PartTarget, IngestedAt: r.IngestedAt,
+			Extension: r.Extension, Duration: r.Duration, PartTarget: r.PartTarget, IngestedAt: r.IngestedAt, Media: Media{Tracks: r.Media.Tracks},
 		}
 	}
 	frame, recordSize, err := sealFrame(partMagic, record, body)
@@ -100,8 +100,11 @@ func (r *Record) WithdrawsHint(previous *Record) bool {
 }
 
 func (r *Record) formatPartName(epoch Epoch, msn uint64, index int) string {
-	writer := sha256.Sum256(fmt.Appendf(nil, "%s/%d", epoch, r.DiscontinuitySequence))
-	return formatFileName(fmt.Sprintf("%d.%d-", msn, index), writer, r.Extension)
+	return formatFileName(fmt.Sprintf("%d.%d-", msn, index), hashWriter(epoch, r.DiscontinuitySequence), r.Extension)
+}
+
+func hashWriter(epoch Epoch, discontinuitySequence uint64) Digest {
+	return sha256.Sum256(fmt.Appendf(nil, "%s/%d", epoch, discontinuitySequence))
 }
 
 // ParsePartName returns the position in a part's public name. The caller still compares the whole name.

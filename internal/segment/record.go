@@ -76,6 +76,8 @@ type Record struct {
 	// PartEpoch is the parts' epoch if their writer left the segment open and the writer of Epoch closed it.
 	PartEpoch Epoch `json:"part_epoch,omitzero"`
 
+	Media Media `json:"media,omitzero"`
+
 	// Source is set if the encoder numbered the segment. A gap or an end repeats that of its predecessor.
 	Source Source `json:"source,omitzero"`
 	// PreviousEpoch is that of the preceding record, if this one continues its media in a later epoch without a discontinuity.
@@ -192,5 +194,5 @@ func (r *Record) validate(bodySize int) error {
 			return fmt.Errorf("extension %q: expected at most %d letters and digits", extension, maxExtensionLength)
 		}
 	}
-	return r.validateParts(bodySize)
+	return cmp.Or(r.Media.validate(bodySize), r.validateParts(bodySize))
 }

@@ -215,7 +215,7 @@ func (s *Sequencer) sealEndIfDue(now time.Time) {
 			s.end.unconfirmedMSNs[current.name] = current.head.MSN
 		}
 	}
-	s.periods, s.targetDuration, s.switchHoldBack = nil, 0, 0
+	s.periods, s.targetDuration, s.switchHoldBack, s.broadcast = nil, 0, 0, segment.Interval{}
 }
 
 // precedesEncoderEnd reports whether the other publisher that wrote newest stopped together with this one's encoder, or earlier.

@@ -24,6 +24,7 @@ type epochState struct {
 	targetDuration int
 	// switchHoldBack is segment.Record.SwitchHoldBack. Like targetDuration, later writers inherit it.
 	switchHoldBack time.Duration
+	intervals
 }
 
 // NeedsEpoch reports whether the caller should claim the stream and call Seal.
@@ -66,6 +67,7 @@ func (s *Sequencer) applyGrant(grant Grant, now time.Time) {
 		for name, head := range grant.Heads {
 			if !isAbandoned(&head, newest) {
 				s.restoreHead(name, &head)
+				s.restoreIntervals(&head, newest)
 			}
 		}
 		s.removeUnusedTracks()

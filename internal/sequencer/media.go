@@ -23,6 +23,7 @@ package sequencer
 import (
 	"time"
 
+	"github.com/segrelay/segrelay/internal/mediatime"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -105,6 +106,8 @@ type Media struct {
 	SwitchHoldBack time.Duration
 	// IsFiller is segment.Record.IsFiller. It is equal in all parts of a segment.
 	IsFiller bool
+	// EncoderOffset is that of segment.Media.
+	EncoderOffset time.Duration
 	// HeldDuration is how long before IngestedAt the adapter received the first sample.
 	HeldDuration time.Duration
 	// Label names the media in problems, such as "segment 720p/5.ts".
@@ -122,6 +125,8 @@ type Media struct {
 	// isJoined is true for the result of joinLeadingParts.
 	isJoined bool
 }
+
+func (m *Media) readTracks() []mediatime.Track { return segment.ReadTracks(m.Init, m.Body) }
 
 func (m *Media) getMidpoint() time.Duration { return m.Start + m.Duration/2 }
 func (m *Media) getEnd() time.Duration      { return m.Start + m.Duration }

@@ -75,7 +75,7 @@ func (s *Sequencer) sealLaterPart(owner *track, media *Media, target *period, no
 		owner.next = Position{owner.head.MSN, media.Part + 1}
 	}
 	record := *owner.head
-	record.Discontinuity = false
+	record.Discontinuity, record.Media.Tracks = false, media.readTracks()
 	record.Duration, record.IngestedAt, record.PartTarget = media.Duration, media.IngestedAt, media.getPartTarget()
 	s.addDraft(record, media)
 	owner.head.Duration += media.Duration

@@ -29,7 +29,7 @@ func (s *Sequencer) sealMedia(owner *track, media *Media, target *period, now ti
 		record = segment.Record{
 			Kind: segment.KindMedia, Title: media.Title, IngestedAt: media.IngestedAt, Extension: media.Extension, HoldBack: media.HoldBack,
 			Init: media.Init, InitKeys: media.InitKeys, Keys: media.Keys, PlaylistTags: media.PlaylistTags, PartTarget: media.getPartTarget(),
-			IsFiller: media.IsFiller,
+			IsFiller: media.IsFiller, Media: segment.Media{Tracks: media.readTracks(), EncoderOffset: media.EncoderOffset},
 		}
 		if owner.isOpen() && owner.head.Init != nil && media.Init == nil {
 			s.ReportProblem("%s has no EXT-X-MAP but earlier ones do, which HLS cannot express; players fail until those leave the window", media.Label)
@@ -112,6 +112,7 @@ func (s *Sequencer) appendDraft(owner *track, record segment.Record, media *Medi
 	if owner.head != nil {
 		record.InheritDeclaration(owner.head)
 	}
+	s.describeMedia(&record)
 	owner.head, owner.next, owner.needsGap = &record, Position{MSN: record.MSN + 1}, false
 	if media.HasMoreParts {
 		owner.next = Position{record.MSN, media.Part + 1}

@@ -99,6 +99,7 @@ func (r *rendition) emitPart(next part, audioEnd time.Duration, now time.Time) (
 		Run: r.run.output, Rendition: r.name, Start: next.start, Duration: next.end - next.start, TargetDuration: r.run.targetDuration,
 		Part: next.index, HasMoreParts: !next.isLast, PartTarget: computePartTarget(r.run.partDuration), Extension: "m4s", IngestedAt: now,
 		IsIndependent: len(next.samples) > 0 && next.samples[0].isKeyframe,
+		EncoderOffset: -r.main.shift - r.main.minCompositionOffset - r.source.offset - r.run.timestampOrigin,
 		Label:         fmt.Sprintf("the part at %s", (next.start - firstKeyframeTime).Round(time.Millisecond)),
 	}
 	if len(next.samples) > 0 {

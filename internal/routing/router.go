@@ -100,6 +100,12 @@ func NewRouter(getLoad func() Load) *Router {
 	return r
 }
 
+// SetSeed makes the router's choices reproducible, and the router unsafe for concurrent use.
+func (r *Router) SetSeed(seed uint64) {
+	r.drawUint64 = rand.NewPCG(seed, 0).Uint64
+	r.backupTurn.Store(uint32(r.drawUint64()))
+}
+
 func (r *Router) drawIndex(count int) int { return int(r.drawUint64() % uint64(count)) }
 
 // drawFraction returns a number above 0 and up to 1.

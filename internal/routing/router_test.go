@@ -3,7 +3,6 @@ package routing
 import (
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -26,8 +25,7 @@ type testNetwork struct {
 
 func newSeededRouter(seed uint64, getLoad func() Load) *Router {
 	router := NewRouter(getLoad)
-	router.drawUint64 = rand.NewPCG(seed, 0).Uint64
-	router.backupTurn.Store(uint32(router.drawUint64()))
+	router.SetSeed(seed)
 	return router
 }
 

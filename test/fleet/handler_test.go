@@ -1,0 +1,235 @@
+//go:build fleet
+
+package fleet
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/admission"
+	"github.com/segrelay/segrelay/internal/routing"
+	"github.com/segrelay/segrelay/internal/session"
+)
+
+// This file calls the policy in the order in which package delivery does.
+
+const streamName = "final"
+
+func (e *edge) describeMedia(level int, msn uint64) *session.Media {
+	describeDemand := func(level int) admission.Demand {
+		return admission.Demand{ByteRate: e.bitrateScale * referenceLadder[level], RequestRate: 2 / e.segmentDuration.Seconds()}
+	}
+	return &session.Media{
+		Rendition: strconv.Itoa(level), MSN: msn, IsVariant: true, Duration: e.segmentDuration, Demand: describeDemand(level), MinDemand: describeDemand(0),
+		MeasuredRate: e.encodedShare * describeDemand(level).ByteRate, StreamRate: 2 * describeDemand(len(referenceLadder)-1).ByteRate,
+	}
+}
+
+// recordWork adds the present stage of the request of v, which took elapsed, to the transport's totals.
+func (e *edge) recordWork(v *viewer, elapsed time.Duration, hasSession bool) {
+	if e.counters.busyTime += elapsed; hasSession {
+		e.usage.BusyTime += elapsed
+	}
+	if v.stage == stageResponse && hasSession {
+		e.usage.RequestCount++
+		e.usage.BytesSent += int64(v.bodyBytes)
+		e.usage.BytesAcknowledged += int64(v.bodyBytes)
+	}
+	if v.stage == stageResponse && v.bodyBytes > 0 {
+		e.usage.BulkBytes += int64(v.bodyBytes)
+		e.usage.BulkTime += elapsed
+	}
+}
+
+func (e *edge) tick() {
+	e.usage.WorkerCount, e.usage.StartedWorkerCount, e.usage.BacklogAge = 1, 1, max(e.now.Sub(e.caughtUpAt), 0)
+	e.usage.HandshakeDelay = e.measureHandshakeDelay()
+	e.sessions.Tick(e.now, e.usage, func(time.Duration) {})
+}
+
+func (e *edge) getLoad() routing.Load {
+	status := e.controller.GetStatus()
+	return routing.Load{
+		Viewers: status.Viewers, JoinRoom: status.JoinRoom, SessionRoom: status.SessionRoom, BusyRange: status.BusyRange,
+		IsHealthy: true, IsSlow: status.IsSlow || status.HasHandshakeQueue,
+	}
+}
+
+func (e *edge) exchangeLoads() {
+	e.table.SetOwnLoad(e.name, e.router.GetOwnLoad(), e.now)
+	e.table.SetOwnReserve(e.name, e.controller.GetReserve(), e.now)
+	e.router.SetViewerDemand(e.controller.GetViewerDemand())
+	e.router.Update(e.table, routing.Contact{HasLiveMedia: true}, e.now)
+}
+
+func (e *edge) handleRequest(v *viewer) {
+	if v.kind == requestJoin {
+		e.serveJoin(v)
+		return
+	}
+	if v.session = e.sessions.Find(v.token); v.session == nil {
+		v.session = e.sessions.Adopt(v.token, streamName, e.now)
+	}
+	if v.findConnection(e).hasSession = true; v.kind == requestPlaylist {
+		e.servePlaylist(v)
+		return
+	}
+	media := e.describeMedia(v.level, v.nextMSN)
+	byteCount := int(media.MeasuredRate * e.segmentDuration.Seconds())
+	if schedule := v.session.RequestSegment(media, byteCount, v.roundTripTime, e.now); schedule.RetryDelay > 0 {
+		e.holdRequest(v, e.now.Add(schedule.RetryDelay), false)
+	} else {
+		e.queueSegment(v, byteCount, schedule)
+	}
+}
+
+func (e *edge) serveJoin(v *viewer) {
+	media, waitTime := e.describeMedia(len(referenceLadder)-1, e.listedMSN), e.now.Sub(v.receivedAt)
+	join := routing.Join{ViewerZone: v.zone, Via: v.via, WaitTime: waitTime, NeedsRedirect: v.via == nil}
+	e.controller.ExpectJoin(media.Demand)
+	route := e.router.RouteJoin(join)
+	if route.IsLocal {
+		isHeld := e.sessions.ShouldHoldJoin(media, waitTime)
+		if delay := session.ComputeJoinDelay(waitTime); (isHeld || e.router.IsLoadingReports(e.now)) && delay > 0 {
+			e.holdRequest(v, e.now.Add(delay), false)
+			return
+		}
+		if !isHeld && !e.router.IsRestoringReserve() && e.sessions.Join(streamName, media, e.now, func() string { return e.issueToken(v) }) {
+			e.respond(v, answer{})
+			return
+		}
+		join.IsRefusedHere = true
+		route = e.router.RouteJoin(join)
+	}
+	switch {
+	case route.Hop.Via != nil:
+		e.respond(v, answer{status: statusRedirect, hop: route.Hop})
+	case route.RetryDelay > 0:
+		e.holdRequest(v, e.now.Add(route.RetryDelay), false)
+	default:
+		e.respond(v, answer{status: statusRefused, retryAfter: e.reserveRetry()})
+	}
+}
+
+// reserveRetry returns the Retry-After of a refused join.
+func (e *edge) reserveRetry() time.Duration {
+	delay := min(max(e.retryAt.Sub(e.now), 0), 3*time.Minute)
+	if e.controller.GetStatus().HasHandshakeQueue {
+		delay = max(delay, 10*time.Second)
+	}
+	if e.retryAt = e.now.Add(delay + time.Duration(float64(time.Second)/e.controller.GetRetryRate())); delay < 10*time.Second {
+		return time.Duration(3+e.random.IntN(7)) * time.Second
+	}
+	return delay
+}
+
+func (e *edge) issueToken(v *viewer) string {
+	homeZone, _ := e.router.FindHomeZone(v.zone)
+	backup, _ := e.router.ChooseBackup(homeZone)
+	v.described = routing.Session{Key: e.random.Uint64(), Primary: e.self.ID, Backup: backup.ID, HomeZone: homeZone}
+	v.token, v.listed = strconv.FormatUint(v.described.Key, 36), [2]*edge{e, e.byName[backup.Name]}
+	return v.token
+}
+
+func (e *edge) servePlaylist(v *viewer) {
+	described, media := v.described, e.describeMedia(v.level, e.listedMSN)
+	described.Via = v.via
+	awaitedMSN := v.listedMSN + min(v.listedMSN, 1)
+	if e.redirectSession(v, described, routing.Reload{SegmentDuration: e.segmentDuration, LastMSN: e.listedMSN, AwaitedMSN: awaitedMSN}) {
+		return
+	}
+	if !v.isAdmitted {
+		switch verdict := v.session.RequestPlaylist(media, e.now); {
+		case verdict != admission.Admit && verdict != admission.RefuseFull && v.level > 0:
+			e.respond(v, answer{status: statusStepDown})
+			return
+		case verdict != admission.Admit:
+			e.forwardOrRefuse(v, described)
+			return
+		}
+		v.isAdmitted = true
+	}
+	if awaitedMSN > e.listedMSN {
+		v.session.HoldPlaylist(media, e.now.Add(3*e.segmentDuration), e.now)
+		e.holdRequest(v, time.Time{}, true)
+		return
+	}
+	v.session.RecordPlaylist(media, false, e.now)
+	e.respond(v, answer{})
+}
+
+// redirectSession reports whether it has answered or held the request.
+func (e *edge) redirectSession(v *viewer, described routing.Session, reload routing.Reload) bool {
+	mustMove := v.session.ShouldMove() && v.session.IsJoining()
+	lacksSeveralSegments := reload.AwaitedMSN != 0 && reload.AwaitedMSN < e.listedMSN
+	isExcess := !mustMove && (v.session.ShouldMove() || e.controller.IsLate() && lacksSeveralSegments) && v.session.IsActive()
+	mayReturn := (described.HomeZone != e.self.ZoneID || v.via != nil) && described.Backup != 0
+	mayRebalance := e.router.ShouldRebalance() && described.Backup != 0 && v.session.IsActive() && !v.session.IsJoining()
+	mayMove := v.waitCount == 0 && (mayReturn || mayRebalance || e.router.HasPlacement(described.Key))
+	if !mustMove && !isExcess && !mayMove {
+		return false
+	}
+	if delay := e.router.GetMoveDelay(e.now); isExcess && delay > 0 {
+		e.holdRequest(v, e.now.Add(delay), false)
+		return true
+	}
+	hop, exists := e.router.FindForward(described, reload, e.now)
+	if !exists && mustMove {
+		hop, exists = e.router.Forward(described, v.session.IsActive(), e.now)
+	} else if !exists && isExcess {
+		hop, exists = e.router.MoveExcess(described, true, e.now)
+	} else if !exists && mayReturn {
+		hop, exists = e.router.ReturnHome(described, reload, func(routing.Edge) bool { return true }, e.now)
+	}
+	if !exists && mayRebalance {
+		hop, exists = e.router.Rebalance(described, reload, e.now)
+	}
+	if exists {
+		e.moveSession(v, hop)
+	}
+	return exists
+}
+
+func (e *edge) forwardOrRefuse(v *viewer, described routing.Session) {
+	if e.controller.IsLate() {
+		if hop, exists := e.router.MoveExcess(described, false, e.now); exists {
+			e.moveSession(v, hop)
+			return
+		} else if v.session.ReserveLowestRendition(e.now) {
+			e.holdRequest(v, e.now, false)
+			return
+		}
+	}
+	if deadline := v.receivedAt.Add(v.via.GetForwardDelay()); e.now.Before(deadline) {
+		e.holdRequest(v, deadline, false)
+	} else if hop, exists := e.router.Forward(described, false, e.now); exists {
+		e.moveSession(v, hop)
+	} else if v.session.ReserveLowestRendition(e.now) {
+		e.holdRequest(v, e.now, false)
+	} else if hop, exists := e.router.SendBack(described); exists {
+		e.moveSession(v, hop)
+	} else {
+		e.respond(v, answer{status: statusRefused})
+	}
+}
+
+func (e *edge) moveSession(v *viewer, hop routing.Hop) {
+	if v.session.IsActive() {
+		e.counters.moveCount++
+	}
+	v.session.Release(e.now)
+	e.respond(v, answer{status: statusRedirect, hop: hop})
+}
+
+func (e *edge) approveAbort(v *viewer) bool {
+	if !v.session.ShouldAbort(v.readyAt, v.schedule.DueAt, e.now) || e.router.GetMoveDelay(e.now) > 0 {
+		return false
+	}
+	for _, id := range []routing.EdgeID{v.described.Primary, v.described.Backup} {
+		if id != e.self.ID && !e.router.CanTakeOver(id) {
+			return false
+		}
+	}
+	v.session.Release(e.now)
+	return true
+}

@@ -1,0 +1,108 @@
+//go:build fleet
+
+package fleet
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// counters holds events. Each stands for a cohort.
+type counters struct {
+	stallCount, moveCount, stepDownCount, handshakeCount                         int
+	refusedJoinCount, refusedSessionCount, timeoutCount, abortCount, rejoinCount int
+	stallTime, longestStall, busyTime                                            time.Duration
+	// delays run from the listing of a segment on the edges to its last byte. startupTimes include any refusals.
+	delays, startupTimes []time.Duration
+}
+
+func (c *counters) add(other *counters) {
+	c.stallCount, c.moveCount, c.stepDownCount = c.stallCount+other.stallCount, c.moveCount+other.moveCount, c.stepDownCount+other.stepDownCount
+	c.handshakeCount, c.refusedJoinCount = c.handshakeCount+other.handshakeCount, c.refusedJoinCount+other.refusedJoinCount
+	c.refusedSessionCount, c.timeoutCount = c.refusedSessionCount+other.refusedSessionCount, c.timeoutCount+other.timeoutCount
+	c.abortCount, c.rejoinCount = c.abortCount+other.abortCount, c.rejoinCount+other.rejoinCount
+	c.stallTime, c.longestStall, c.busyTime = c.stallTime+other.stallTime, max(c.longestStall, other.longestStall), c.busyTime+other.busyTime
+	c.delays, c.startupTimes = append(c.delays, other.delays...), append(c.startupTimes, other.startupTimes...)
+}
+
+func computeP99(values []time.Duration) time.Duration {
+	if len(values) == 0 {
+		return 0
+	}
+	return slices.Sorted(slices.Values(values))[len(values)*99/100].Round(time.Millisecond)
+}
+
+// second is one second of a run. The counts of viewers and edges are those at its end.
+type second struct {
+	counters
+	playingCount, stalledCount, waitingCount, lateEdgeCount int
+	// edgeViewerCounts and edgeMoveCounts have the order of fleet.edges.
+	edgeViewerCounts, edgeMoveCounts []int
+}
+
+type result struct {
+	scenario
+	seconds []second
+}
+
+func (r *result) recordSecond(f *fleet) {
+	var s second
+	for _, e := range f.edges {
+		status := e.controller.GetStatus()
+		if e.isDown {
+			status.Viewers = 0
+		} else if e.controller.IsLate() {
+			s.lateEdgeCount++
+		}
+		s.add(&e.counters)
+		s.edgeViewerCounts, s.edgeMoveCounts = append(s.edgeViewerCounts, status.Viewers), append(s.edgeMoveCounts, e.counters.moveCount)
+		e.counters = counters{}
+	}
+	for _, v := range f.viewers {
+		switch {
+		case v.bufferEnd.After(f.now):
+			s.playingCount++
+		case !v.bufferEnd.IsZero():
+			s.stalledCount++
+		case !v.joinedAt.IsZero():
+			s.waitingCount++
+		}
+	}
+	r.seconds = append(r.seconds, s)
+}
+
+// sum returns the events from the given time until the end, with the counts of the last second. A stall that has not ended counts too.
+func (r *result) sum(from time.Duration) second {
+	total := r.seconds[len(r.seconds)-1]
+	total.counters = counters{stallCount: total.stalledCount}
+	for index := range r.seconds[from/time.Second:] {
+		total.add(&r.seconds[int(from/time.Second)+index].counters)
+	}
+	return total
+}
+
+// computeUsedShare returns the share of the fleet's capacity that the playing viewers of s would need at their first renditions.
+func (r *result) computeUsedShare(s second) float64 {
+	return float64(s.playingCount*r.cohortSize) / r.computeCapacity()
+}
+
+func (r *result) formatSecond(s second) string {
+	size := r.cohortSize
+	return fmt.Sprintf("%d play (%.0f%% of capacity), %d are stalled, %d wait; %d stalls of %.0f s, longest %.1f s; p99 delay %v, startup %v; "+
+		"%d moves, %d step-downs, %d handshakes; refused %d joins, %d sessions; %d timeouts, %d aborts, %d rejoins; %d late edges",
+		size*s.playingCount, 100*r.computeUsedShare(s), size*s.stalledCount, size*s.waitingCount, size*s.stallCount, float64(size)*s.stallTime.Seconds(),
+		s.longestStall.Seconds(), computeP99(s.delays), computeP99(s.startupTimes), size*s.moveCount, size*s.stepDownCount, size*s.handshakeCount,
+		size*s.refusedJoinCount, size*s.refusedSessionCount, size*s.timeoutCount, size*s.abortCount, size*s.rejoinCount, s.lateEdgeCount)
+}
+
+// formatTimeline returns one line for each second, with the viewers of the first edges.
+func (r *result) formatTimeline() string {
+	var text strings.Builder
+	for index, s := range r.seconds {
+		busyShare := s.busyTime.Seconds() / float64(len(s.edgeViewerCounts))
+		fmt.Fprintf(&text, "%3d s: %s; CPU %.0f%%; cohorts %v\n", index+1, r.formatSecond(s), 100*busyShare, s.edgeViewerCounts[:min(len(s.edgeViewerCounts), 12)])
+	}
+	return text.String()
+}

@@ -8,6 +8,8 @@ import (
 // A capacity is measured only after the audience has used it, and never behind a proxy, so a surge could exceed it first.
 // A join therefore also needs evidence of room: a rate that viewers have provably received, or few unconfirmed joins before it.
 const (
+	// MaxJoinHoldDuration is how long a join waits for evidence of room. Players give up after as little as 1.5 s.
+	MaxJoinHoldDuration = 900 * time.Millisecond
 	// assumedRate is the bytes a second that a node admits without evidence.
 	assumedRate = 25e6 / 8
 	// Beyond the proven rate, unconfirmed joins may add nearbyGrowthRatio of the demand. They may add distantGrowthRatio
@@ -79,7 +81,7 @@ func (c *Controller) LacksEvidence(claim Claim, measuredRate float64, heldDurati
 	totalRate := scale * reserved.sumDemand().ByteRate
 	isProven, confirmedRate := totalRate <= joinShare*evidence.provenRate, max(totalRate-unconfirmedRate, 0)
 	if evidence.isDistant {
-		return !isProven && unconfirmedRate > distantGrowthRatio*(confirmedRate+3*assumedRate)
+		return !isProven && heldDuration < MaxJoinHoldDuration && unconfirmedRate > distantGrowthRatio*(confirmedRate+3*assumedRate)
 	}
 	// A proxy serves a player that fills its buffer like any other, so such a player counts twice.
 	isProven = isProven && totalRate+unconfirmedRate <= evidence.provenRate

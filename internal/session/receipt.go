@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// maxJoinHoldDuration is how long a join waits for evidence of room before it is refused.
-	maxJoinHoldDuration = 3 * time.Second
 	// A join that requests nothing for unusedJoinTimeout no longer holds back others.
 	unusedJoinTimeout = 500 * time.Millisecond
 	// maxRequestDelay exceeds the time from a playlist to the request for its new segment, unless the player is still downloading.
@@ -48,7 +46,7 @@ func (t *Table) ShouldHoldJoin(highest *Media, heldDuration time.Duration) bool 
 
 // ComputeJoinDelay returns when to examine a join again that has been held for heldDuration. It is not positive if the join must be refused.
 func ComputeJoinDelay(heldDuration time.Duration) time.Duration {
-	return min(max(admission.TickInterval, heldDuration/4), maxJoinHoldDuration-heldDuration)
+	return min(admission.TickInterval, admission.MaxJoinHoldDuration-heldDuration)
 }
 
 // getTransferStart returns when the node began to send transferTimer.requested, or an earlier time.
@@ -96,7 +94,8 @@ func (s *Session) inferReceiptFromReload(media *Media, now time.Time) {
 		return
 	}
 	elapsed := now.Sub(t.getTransferStart())
-	if elapsed < timingError && 2*elapsed.Seconds()*t.peakRate < float64(t.requestedBytes) {
+	isFirstDownload := r.receivedDuration == 0 // A player that starts at the newest segment has shown no rate of its line.
+	if elapsed < timingError && 2*elapsed.Seconds()*t.peakRate < float64(t.requestedBytes) && !isFirstDownload {
 		return
 	}
 	s.recordReceipt(now)
@@ -123,6 +122,9 @@ func (s *Session) recordReceipt(now time.Time) {
 		r.isRecorded, r.receivedDuration = true, r.receivedDuration+cmp.Or(t.requested.PartDuration, t.requested.Duration)
 		s.table.controller.RecordReceipt(t.requestedBytes, t.getTransferStart(), now)
 		s.endProbedDownload(now)
+		if t.requested.MSN >= t.listedMSN && t.requested.PartDuration == 0 && now.Sub(s.startedAt) < admission.TickInterval {
+			s.confirmJoin() // It has filled its buffer faster than a full path would allow.
+		}
 	}
 }
 

@@ -253,7 +253,6 @@ func (s *Session) applyTimeouts(now time.Time) {
 		s.isRemoved.Store(idleTime > inactiveRetention || idleTime > minIdleTimeout*3/2 && s.sentBytes.updatedAt.IsZero())
 		return
 	}
-	s.applyConfirmationTimeout(now)
 	timeout := s.getIdleTimeout()
 	if !s.claim.IsJoining && now.Sub(s.startedAt) > timeout {
 		s.isStarting = false // The viewer's own line is too slow to fill a buffer.

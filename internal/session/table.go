@@ -112,6 +112,7 @@ func (t *Table) Tick(now time.Time, usage admission.Usage, observeDelay func(tim
 		defer session.mu.Unlock()
 		// A viewer who reconnects may be waiting for its handshake.
 		if session.applyTimeouts(now.Add(-usage.HandshakeDelay)); session.isActive {
+			session.applyConfirmationTimeout(now)
 			sample.addSession(session, now)
 			session.transfers.reportDelay(observeDelay)
 		}

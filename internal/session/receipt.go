@@ -144,6 +144,8 @@ func (s *Session) applyConfirmationTimeout(now time.Time) {
 		timeout = s.lastActiveAt.Sub(s.startedAt) + unusedJoinTimeout
 	} else if s.transfers.isDistant() {
 		timeout = linkMeasurementDelay
+	} else if s.receipts.receivedDuration == 0 && s.transfers.openCount > 0 {
+		timeout = unusedJoinTimeout // Its peer does not read.
 	} else if s.receipts.receivedDuration > s.reserved.Duration*3/2 {
 		timeout = s.reserved.Duration
 	}

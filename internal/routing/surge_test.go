@@ -122,7 +122,8 @@ func TestSimulatedSurgeFillsEachZoneBeforeTheNext(t *testing.T) {
 				t.Error("expected an answer to every join, and no refusal until the network is 99.9% full")
 			}
 			if surge.excessPermille == 0 && s.refusedCount > 0 {
-				testutil.ExpectIntermittentFailure(t, "K27", fmt.Errorf("expected no refusal in a network with room, got %d", s.refusedCount))
+				testutil.ExpectIntermittentFailure(t, "K27", fmt.Errorf("expected no refusal in a network with room, got %d", s.refusedCount),
+					testutil.BoundAtMost("the refusals", s.refusedCount, permille))
 			}
 			// 1,000 a second on the reference network is 6.4 times an even share of the busiest zone's joins.
 			maxJoinRate := int(6.4 * 0.7 * 20 * float64(len(s.zoneEdges)))

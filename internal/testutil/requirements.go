@@ -6,18 +6,28 @@ import (
 	"testing"
 )
 
+// SkipInShortMode skips a test that runs program if the flag -short is set. That mode needs neither other programs nor idle cores.
+func SkipInShortMode(t testing.TB, program string) {
+	t.Helper()
+	if testing.Short() {
+		t.Skipf("-short omits the tests that run %s", program)
+	}
+}
+
 // SkipMissing skips the test because dependency is missing, or fails it when the environment variable CI is true.
 func SkipMissing(t testing.TB, dependency string) {
 	t.Helper()
+	SkipInShortMode(t, dependency)
 	if os.Getenv("CI") == "true" {
 		t.Fatalf("%s is required in CI", dependency)
 	}
 	t.Skipf("%s is not installed; .ci/install installs it", dependency)
 }
 
-// RequireProgram returns the path of the executable called name. If there is none, it calls SkipMissing.
+// RequireProgram returns the path of the executable called name. If there is none, it calls SkipMissing. -short skips the test.
 func RequireProgram(t testing.TB, name string) string {
 	t.Helper()
+	SkipInShortMode(t, name)
 	path, err := exec.LookPath(name)
 	if err != nil {
 		SkipMissing(t, name)

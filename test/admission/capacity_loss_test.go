@@ -88,8 +88,8 @@ func runCapacityLoss(t *testing.T, path *network.Path, bottleneck bottleneck) {
 			imprecision = errors.Join(imprecision, fmt.Errorf("expected 65%% of the remaining capacity in use, got %d%%", usedPercent))
 		}
 	}
-	if bottleneck.edge.CPUShare > 0 && len(path.Edges) > 1 && sparedCount <= len(sessions)/50 {
-		testutil.ExpectIntermittentFailure(t, "N167", imprecision)
+	if bottleneck.edge.CPUShare > 0 && len(path.Edges) > 1 {
+		testutil.ExpectIntermittentFailure(t, "N167", imprecision, testutil.BoundAtMost("the spared viewers", sparedCount, len(sessions)/50))
 	} else if imprecision != nil {
 		t.Error(imprecision)
 	}

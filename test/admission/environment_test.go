@@ -100,8 +100,9 @@ func requireUndisturbed(t *testing.T, load *viewer.Load) *report.Report {
 	t.Helper()
 	report := load.Stop()
 	t.Logf("%d joins, startup %v, delay %v", report.Joins, report.Startup, report.Delay)
-	if err := report.Err(); err != nil || report.Stalls != 0 || report.Refusals != 0 {
-		t.Errorf("expected no violation, stall or refusal, got %v\n%v", err, report)
+	loadtest.RequireNoStall(t, report)
+	if report.Refusals != 0 {
+		t.Errorf("expected no refusal, got:\n%v", report)
 	}
 	return report
 }

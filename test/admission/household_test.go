@@ -158,7 +158,8 @@ func runOverloadCase(t *testing.T, path *network.Path, c overloadCase, capacity 
 	if c.pause == 0 && bottleneck.edge.CPUShare == 0 && result.joinTimedOut > 0 {
 		t.Error("expected no join to time out on a full link")
 	} else if c.pause == 0 && result.joinTimedOut > 0 {
-		testutil.ExpectIntermittentFailure(t, "K20", fmt.Errorf("expected no join to time out on a full CPU, got %d", result.joinTimedOut))
+		testutil.ExpectIntermittentFailure(t, "K20", fmt.Errorf("expected no join to time out on a full CPU, got %d", result.joinTimedOut),
+			testutil.BoundAtMost("the viewers with a timeout", result.joinTimedOut, audience.Viewers*3/4))
 	}
 }
 

@@ -83,7 +83,8 @@ func requireOnlyJoinsRefused(t *testing.T, report *report.Report, scenario overl
 		t.Errorf("expected refusals and no violation, stall or error, got %v\n%v", err, report)
 	}
 	if scenario.allowsTimeouts && report.Errors != 0 {
-		testutil.ExpectIntermittentFailure(t, "K20", fmt.Errorf("expected no join to time out, got %d errors", report.Errors))
+		testutil.ExpectIntermittentFailure(t, "K20", fmt.Errorf("expected no join to time out, got %d errors", report.Errors),
+			testutil.BoundAtMost("the timeouts", report.Errors, report.Refusals)) // Most joins without room still get 503.
 	}
 	if scenario.switchesToHighest && report.SwitchesRefused == 0 {
 		t.Error("expected the edge to hold back switches")

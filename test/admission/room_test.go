@@ -128,10 +128,11 @@ func TestEdgeLimitsNobodyForTheirOwnSlowLines(t *testing.T) {
 				}
 				// Only the last joins of the surge can outrun the evidence of room, and their first retry must succeed.
 				isRefusedAgain := func(session report.Session) bool { return session.Refusals > 1 }
-				if progress.Refusals > int64(audience.Viewers/10) || slices.ContainsFunc(sessions, isRefusedAgain) {
-					t.Errorf("expected at most a tenth of the viewers to be refused, and none twice, got %d refusals", progress.Refusals)
+				if slices.ContainsFunc(sessions, isRefusedAgain) {
+					t.Errorf("expected no viewer to be refused twice, got %d refusals", progress.Refusals)
 				} else if progress.Refusals > 0 {
-					testutil.ExpectIntermittentFailure(t, "K27", fmt.Errorf("expected no refusal, got %d", progress.Refusals))
+					testutil.ExpectIntermittentFailure(t, "K27", fmt.Errorf("expected no refusal, got %d", progress.Refusals),
+						testutil.BoundAtMost("the refusals", progress.Refusals, int64(audience.Viewers/10)))
 				}
 				if cmp.Or(progress.SwitchesRefused, progress.StepDowns) != 0 {
 					t.Error("expected every rendition to be admitted")

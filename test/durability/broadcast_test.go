@@ -155,9 +155,7 @@ func (b *broadcast) watchWithoutStall(node *localcluster.Node, action func()) {
 	action()
 	report := load.Stop()
 	b.t.Logf("worst delivery delay from %s: %v", node.Name, report.Delay.Max())
-	if err := report.Err(); err != nil || report.Stalls > 0 {
-		b.t.Fatalf("expected no stall and no broken promise, got:\n%v", report)
-	}
+	loadtest.RequireNoStall(b.t, report)
 }
 
 func isZero(value float64) bool     { return value == 0 }

@@ -81,11 +81,10 @@ func checkSlowLinkTakeover(t *testing.T, injectFault func(*localcluster.Process)
 		b.waitForDiscontinuities(before, 1)
 	} else {
 		after := b.waitForUnchangedEntries(before, 1)
-		violation := findSkip(before, after)
-		if violation != nil {
+		testutil.ExpectIntermittentFailure(t, "N282", findSkip(before, after), func() error {
 			b.requireGrantedSkip(slow, after)
-		}
-		testutil.ExpectIntermittentFailure(t, "N282", violation)
+			return nil
+		})
 	}
 	t.Logf("the standby's first segment was listed %v after the link became slow", time.Since(slowedAt).Round(time.Millisecond))
 	b.waitForRole(slow, "standby")

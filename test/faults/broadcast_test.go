@@ -138,8 +138,9 @@ func (b *broadcast) newViewerOptions(viewerCount int, streams ...string) viewer.
 func (b *broadcast) stopViewers(start time.Time) time.Duration {
 	b.Helper()
 	report := b.load.Stop()
-	if err := report.Err(); err != nil || report.Stalls > 0 || report.Errors > 0 {
-		b.Errorf("expected no violation, stall or error: %v\n%v", err, report)
+	loadtest.RequireNoStall(b, report)
+	if report.Errors > 0 {
+		b.Errorf("expected no error, got:\n%v", report)
 	}
 	return report.MergeSeconds(start, report.End.Add(time.Second)).Delay.Max()
 }

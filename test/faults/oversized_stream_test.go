@@ -59,10 +59,12 @@ func TestSmallStreamIsServedBehindTheQueueOfAnOversizedOne(t *testing.T) {
 	testutil.Must(t, err)
 	var violation error
 	if response.StatusCode != http.StatusOK {
-		if retryAfter := response.Header.Get("Retry-After"); response.StatusCode != http.StatusServiceUnavailable || retryAfter == "" {
-			t.Fatalf("the join of %s got status %d and Retry-After %q, expected 200, or 503 with Retry-After", smallStreamName, response.StatusCode, retryAfter)
-		}
 		violation = fmt.Errorf("the join of %s got status %d, expected 200", smallStreamName, response.StatusCode)
 	}
-	testutil.ExpectIntermittentFailure(t, "K25", violation)
+	testutil.ExpectIntermittentFailure(t, "K25", violation, func() error {
+		if retryAfter := response.Header.Get("Retry-After"); response.StatusCode != http.StatusServiceUnavailable || retryAfter == "" {
+			return fmt.Errorf("expected 503 with Retry-After, got status %d and Retry-After %q", response.StatusCode, retryAfter)
+		}
+		return nil
+	})
 }

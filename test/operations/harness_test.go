@@ -172,8 +172,9 @@ func requireUninterruptedPlayback(t *testing.T, load *viewer.Load) *report.Repor
 	t.Helper()
 	waitForSegments(t, load, 2)
 	report := load.Stop()
-	if err := report.Err(); err != nil || report.Stalls > 0 || report.Joins != int64(report.Viewers) {
-		t.Fatalf("expected no violation, no stall and one join per viewer, got %v:\n%v", err, report)
+	loadtest.RequireNoStall(t, report)
+	if report.Joins != int64(report.Viewers) {
+		t.Fatalf("expected one join per viewer, got:\n%v", report)
 	}
 	t.Logf("%d viewers, %d segments, %d failovers, %d failed requests, delay %v", report.Viewers, report.Segments, report.Failovers, report.Errors, report.Delay)
 	return report

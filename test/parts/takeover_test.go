@@ -70,7 +70,8 @@ func checkTakeover(t *testing.T, pausedNodeName string, renditionCount int, inje
 	}
 	t.Logf("result: %d stalls of %d viewers of parts and %d of %d others, for %.1f s in all", report.PartStalls, report.PartJoins,
 		report.Stalls-report.PartStalls, report.Joins-report.PartJoins, stalledDuration.Seconds())
-	if report.Err() != nil || report.Stalls > 0 || report.Failovers > 0 || report.Discontinuities != report.Joins || report.PartJoins == 0 {
-		t.Errorf("expected one discontinuity for each viewer, and no stall, failover or broken promise, got:\n%v", report)
+	loadtest.RequireNoStall(t, report)
+	if report.Failovers > 0 || report.Discontinuities != report.Joins || report.PartJoins == 0 {
+		t.Errorf("expected one discontinuity for each viewer, and no failover, got:\n%v", report)
 	}
 }

@@ -62,8 +62,23 @@ func requirePlayback(t *testing.T, observed viewer, from time.Time, maxFreeze ti
 	t.Helper()
 	now := time.Now()
 	t.Logf("%-20s longest freeze %.1f s", observed.player.name, observed.measurePlayback(from, now).longestFreeze.Seconds())
-	if err := observed.checkPlayback(from, now, maxFreeze); err != nil {
-		t.Error(err)
+	testutil.FailUnlessPaused(t, from, observed.checkPlayback(from, now, maxFreeze))
+}
+
+// boundByFreeze is the bound of a bug after which observed plays again, without a freeze of over maxFreeze since faultTime.
+func boundByFreeze(t *testing.T, observed viewer, faultTime time.Time, maxFreeze time.Duration) testutil.Bound {
+	return func() error {
+		waitUntilPlaying(t, []viewer{observed})
+		requirePlayback(t, observed, faultTime, maxFreeze)
+		return nil
+	}
+}
+
+// boundByNewPlayer is the bound of a bug that can stop a player permanently: kind plays once it loads joinURL again.
+func boundByNewPlayer(t *testing.T, joinURL string, kind player) testutil.Bound {
+	return func() error {
+		waitUntilPlaying(t, startViewers(t, joinURL, kind))
+		return nil
 	}
 }
 
@@ -77,7 +92,11 @@ func requireDelivery(t *testing.T, live *broadcast, observed viewer, faultTime t
 	}
 	delay := observed.measureWorstDelay(publishTimes)
 	t.Logf("%-20s worst delivery delay %.1f s", observed.player.name, delay.Seconds())
-	if delay > maxDelay {
-		t.Errorf("%s: worst delivery delay %v, expected at most %v; its log ends:\n%s", observed.player.name, delay, maxDelay, observed.formatLog(failureLogLineCount))
+	err := fmt.Errorf("%s: worst delivery delay %v, expected at most %v; its log ends:\n%s",
+		observed.player.name, delay, maxDelay, observed.formatLog(failureLogLineCount))
+	if delay == neverDelivered {
+		t.Error(err)
+	} else if delay > maxDelay {
+		testutil.FailUnlessPaused(t, faultTime.Add(-time.Second), err)
 	}
 }

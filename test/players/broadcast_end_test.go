@@ -53,5 +53,11 @@ func requireVideoJSEnd(t *testing.T, live *broadcast) {
 	if !browsertest.Evaluate[bool](t, viewers[0].tab, "document.querySelector('video').ended") {
 		violation = fmt.Errorf("%s has not ended 1 s after EXT-X-ENDLIST", viewers[0].player.name)
 	}
-	testutil.ExpectIntermittentFailure(t, "N243", violation) // A player that has stalled before the last segment ends.
+	// A player that has stalled before the last segment ends.
+	testutil.ExpectIntermittentFailure(t, "N243", violation, func() error {
+		if browsertest.Evaluate[bool](t, viewers[0].tab, "Boolean(videojs.getAllPlayers()[0].error())") {
+			return fmt.Errorf("%s shows an error, expected the last frame", viewers[0].player.name)
+		}
+		return nil
+	})
 }

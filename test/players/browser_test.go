@@ -14,7 +14,7 @@ import (
 )
 
 // samplerScript reports the position of the page's video element ten times a
-// second. A position without a new decoded frame is not reported as progress.
+// second, and whether it has decoded no frame for 500 ms, which is about as long as its queue of decoded frames lasts.
 const samplerScript = `{
   document.addEventListener('error', ({target}) => console.error('media error', target.error?.message), true);
   let lastFrameCount = 0, lastFrameTime = 0;
@@ -22,7 +22,7 @@ const samplerScript = `{
     const video = document.querySelector('video');
     const frameCount = video.getVideoPlaybackQuality().totalVideoFrames;
     if (frameCount !== lastFrameCount) [lastFrameCount, lastFrameTime] = [frameCount, Date.now()];
-    if (Date.now() - lastFrameTime < 500) console.debug('position', Date.now(), video.currentTime);
+    console.debug('position', Date.now(), video.currentTime, String(Date.now() - lastFrameTime >= 500));
   }, 100);
 }`
 

@@ -51,7 +51,7 @@ func TestOnlyANewSegmentMayPlayLateInAnOutage(t *testing.T) {
 	} {
 		observed := recording{
 			receipts: []segmentReceipt{{id: segmentID{msn: 7}, time: stopTime}, {id: segmentID{msn: testCase.lateMSN}, time: stopTime.Add(testCase.receiptDelay)}},
-			samples:  []positionSample{{stopTime.Add(20 * time.Second), 5}, {stopTime.Add(21 * time.Second), 6}},
+			samples:  []positionSample{{time: stopTime.Add(20 * time.Second), seconds: 5}, {time: stopTime.Add(21 * time.Second), seconds: 6}},
 		}
 		if actual := observed.measureReplay(stopTime, stopTime.Add(30*time.Second)); actual != testCase.expected {
 			t.Errorf("%s: expected a replay of %v, got %v", name, testCase.expected, actual)

@@ -126,7 +126,7 @@ func (m *exoPlayerModel) playVariant(ctx context.Context, playlistURL string, fa
 			}
 			m.loadedSeconds += entry.seconds
 			m.observed.addResponse(entry.url, "http/1.1")
-			m.observed.addSample(positionSample{time.Now(), m.loadedSeconds})
+			m.observed.addFrame(m.loadedSeconds)
 		}
 	}
 }

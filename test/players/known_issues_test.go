@@ -22,10 +22,10 @@ func TestDefaultShakaLeavesASilentEdgeInTime(t *testing.T) {
 	viewers := startViewers(t, live.getJoinURL(), defaultShaka)
 	waitUntilPlaying(t, viewers)
 	faultTime := injectFault(t, pauseFault, live.home, viewers)
-	// A player that stalled before the fault has enough buffer to stay within the limit.
-	testutil.ExpectIntermittentFailure(t, "K24", viewers[0].checkPlayback(faultTime, time.Now(), computeMaxFreeze(promisedDelay)))
 	waitUntilPlaying(t, viewers)
-	requirePlayback(t, viewers[0], faultTime, maxShakaTimeoutFreeze)
+	// A player that stalled before the fault has enough buffer to stay within the limit.
+	violation := viewers[0].checkPlayback(faultTime, time.Now(), computeMaxFreeze(promisedDelay))
+	testutil.ExpectIntermittentFailure(t, "K24", violation, boundByFreeze(t, viewers[0], faultTime, maxShakaTimeoutFreeze))
 }
 
 // Shaka Player bans the backup for 60 s after an error there, and then has only its default pathway, the failed home edge.
@@ -53,7 +53,7 @@ func TestDefaultShakaReturnsToABackupThatFailedBefore(t *testing.T) {
 	if violation != nil && (!hasRetriedHome || hasTriedBackup) {
 		t.Fatalf("expected a freeze only with error 1002 at the home edge and no playlist request at the backup, got: %v", violation)
 	}
-	testutil.ExpectIntermittentFailure(t, "K24", violation)
+	testutil.ExpectIntermittentFailure(t, "K24", violation, boundByNewPlayer(t, live.backup.GetJoinURL(streamName), defaultShaka))
 }
 
 func TestGStreamerContinuesWhenPushedTimestampsRestart(t *testing.T) {
@@ -66,7 +66,8 @@ func TestGStreamerContinuesWhenPushedTimestampsRestart(t *testing.T) {
 	live.stopEncoder(syscall.SIGKILL)
 	live.startEncoder(t)
 	time.Sleep(recoveryDuration + steadyDuration)
-	testutil.ExpectIntermittentFailure(t, "K23", viewers[0].checkPlayback(stopTime, time.Now(), promisedDelay))
-	requirePlayback(t, viewers[0], stopTime, 2*promisedDelay) // The timestamps went back by 15 s.
 	waitUntilPlaying(t, viewers)
+	violation := viewers[0].checkPlayback(stopTime, time.Now(), promisedDelay)
+	// The timestamps went back by 15 s.
+	testutil.ExpectIntermittentFailure(t, "K23", violation, boundByFreeze(t, viewers[0], stopTime, 2*promisedDelay))
 }

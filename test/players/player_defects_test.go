@@ -84,16 +84,22 @@ func TestVideoJSKeepsItsLanguageWhenItsEdgeCrashes(t *testing.T) {
 	faultTime := markEvent(viewers, "kill "+live.home.Name)
 	live.home.Kill()
 	time.Sleep(steadyDuration)
-	testutil.ExpectIntermittentFailure(t, "N164", checkLanguage(viewers[0]))
+	testutil.ExpectIntermittentFailure(t, "N164", checkLanguage(viewers[0]), func() error {
+		if !browsertest.Evaluate[bool](t, viewers[0].tab, "videojs.getAllPlayers()[0].audioTracks()[0].enabled") {
+			return fmt.Errorf("%s has no audio track, expected the default one", viewers[0].player.name)
+		}
+		return nil
+	})
 	testutil.WaitUntil(t, startTimeout, func() error { return checkLanguage(viewers[1]) })
 	for _, observed := range viewers {
 		violation := waitForPlaybackOrAudioStop(t, observed)
-		if testutil.ExpectIntermittentFailure(t, "N320", violation); violation != nil {
+		testutil.ExpectIntermittentFailure(t, "N320", violation, boundByNewPlayer(t, live.backup.GetJoinURL(streamName)+"?latency=low", observed.player))
+		if violation != nil {
 			continue
 		}
 		// At its new edge, video.js appends parts over those that it is playing.
-		testutil.ExpectIntermittentFailure(t, "N244", observed.checkPlayback(faultTime, time.Now(), maxSteadyFreeze))
-		requirePlayback(t, observed, faultTime, maxOverwriteFreeze)
+		violation = observed.checkPlayback(faultTime, time.Now(), maxSteadyFreeze)
+		testutil.ExpectIntermittentFailure(t, "N244", violation, boundByFreeze(t, observed, faultTime, maxOverwriteFreeze))
 	}
 }
 

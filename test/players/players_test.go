@@ -174,7 +174,7 @@ func startFFmpegPlayer(t *testing.T, joinURL string, observed *recording) {
 			frameRate, _ = strconv.ParseFloat(strings.TrimPrefix(line, "#tb 0: 1/"), 64)
 		case strings.HasPrefix(line, "0,"):
 			frameCount++
-			observed.addSample(positionSample{time.Now(), float64(frameCount) / frameRate})
+			observed.addFrame(float64(frameCount) / frameRate)
 		case !strings.HasPrefix(line, "1,") && !strings.Contains(line, "Skip ("):
 			observed.logf("%s", line)
 		}
@@ -189,7 +189,7 @@ func startFFplayPlayer(t *testing.T, joinURL string, observed *recording) {
 	startPlayerProcess(t, observed, func(line string) {
 		if match := ffplayFramePattern.FindStringSubmatch(line); match != nil {
 			seconds, _ := strconv.ParseFloat(match[1], 64)
-			observed.addSample(positionSample{time.Now(), seconds})
+			observed.addFrame(seconds)
 		} else if !strings.Contains(line, "showinfo") && !strings.Contains(line, "Skip (") {
 			observed.logf("%s", line)
 		}
@@ -201,7 +201,7 @@ func startMPVPlayer(t *testing.T, joinURL string, observed *recording) {
 	startPlayerProcess(t, observed, func(line string) {
 		var seconds float64
 		if _, err := fmt.Sscanf(strings.TrimPrefix(line, "\x1b[K"), "position %g", &seconds); err == nil {
-			observed.addSample(positionSample{time.Now(), seconds})
+			observed.addFrame(seconds)
 		} else if line != "" {
 			observed.logf("%s", line)
 		}
@@ -219,7 +219,7 @@ func startGStreamerPlayer(t *testing.T, joinURL string, observed *recording) {
 				value, _ := strconv.ParseFloat(field, 64)
 				seconds = seconds*60 + value
 			}
-			observed.addSample(positionSample{time.Now(), seconds})
+			observed.addFrame(seconds)
 		} else if !strings.HasPrefix(line, "/Gst") {
 			observed.logf("%s", line)
 		}

@@ -16,6 +16,9 @@ import (
 type positionSample struct {
 	time    time.Time
 	seconds float64
+	// isFrame marks a sample of a player that reports each frame. A browser is sampled periodically instead,
+	// and lacksFrame marks a position that it reached without decoding a frame.
+	isFrame, lacksFrame bool
 }
 
 // segmentID identifies media that a player needs. Any video rendition supplies it.
@@ -68,12 +71,18 @@ func (r *recording) addSample(sample positionSample) {
 	r.samples = append(r.samples, sample)
 }
 
+// addFrame records that a player outside a browser has just shown the frame at the position seconds.
+func (r *recording) addFrame(seconds float64) {
+	r.addSample(positionSample{time: time.Now(), seconds: seconds, isFrame: true})
+}
+
 // addConsoleMessage records a position from samplerScript, and logs any other text.
 func (r *recording) addConsoleMessage(text string) {
 	var unixMilliseconds int64
 	var seconds float64
-	if _, err := fmt.Sscanf(text, "position %d %g", &unixMilliseconds, &seconds); err == nil {
-		r.addSample(positionSample{time.UnixMilli(unixMilliseconds), seconds})
+	var lacksFrame bool
+	if _, err := fmt.Sscanf(text, "position %d %g %t", &unixMilliseconds, &seconds, &lacksFrame); err == nil {
+		r.addSample(positionSample{time: time.UnixMilli(unixMilliseconds), seconds: seconds, lacksFrame: lacksFrame})
 	} else {
 		r.logf("console: %s", text)
 	}
@@ -144,10 +153,30 @@ type playback struct {
 	longestFreeze time.Duration
 }
 
-// maxPositionJump is how much further than the elapsed time the position may
-// advance between two samples without counting as a seek. ffmpeg has no clock and
-// decodes each segment as it arrives, so this exceeds one segment.
-const maxPositionJump = 1500 * time.Millisecond
+const (
+	// maxPositionJump is how much further than the elapsed time the position may advance between two samples without counting as a seek.
+	maxPositionJump = 1500 * time.Millisecond
+	// maxFrameDuration is that of the lowest frame rate in the tests.
+	maxFrameDuration = 100 * time.Millisecond
+)
+
+// measureShownTime returns the media time that p showed between two consecutive samples.
+// It omits media that p skipped, as many players do at the end of a freeze.
+func (p player) measureShownTime(previous, sample positionSample) time.Duration {
+	advance := time.Duration((sample.seconds - previous.seconds) * float64(time.Second))
+	elapsed := sample.time.Sub(previous.time)
+	switch {
+	case advance <= 0 || sample.lacksFrame:
+		return 0
+	case p.isUnclocked:
+		return advance
+	case advance > elapsed+maxPositionJump:
+		return 0
+	case sample.isFrame:
+		return min(advance, maxFrameDuration)
+	}
+	return min(advance, elapsed)
+}
 
 func (r *recording) measurePlayback(from, to time.Time) playback {
 	r.mutex.Lock()
@@ -155,17 +184,15 @@ func (r *recording) measurePlayback(from, to time.Time) playback {
 	var result playback
 	lastAdvance := from
 	for index := 1; index < len(r.samples); index++ {
-		previous, sample := r.samples[index-1], r.samples[index]
-		advance := time.Duration((sample.seconds - previous.seconds) * float64(time.Second))
-		if sample.time.Before(from) || sample.time.After(to) || advance <= 0 {
+		sample := r.samples[index]
+		shown := r.player.measureShownTime(r.samples[index-1], sample)
+		if sample.time.Before(from) || sample.time.After(to) || shown == 0 {
 			continue
 		}
-		if r.player.isUnclocked || advance <= sample.time.Sub(previous.time)+maxPositionJump {
-			result.played += advance
-			// The position advanced for the last part of the time since lastAdvance.
-			result.longestFreeze = max(result.longestFreeze, sample.time.Sub(lastAdvance)-advance)
-			lastAdvance = sample.time
-		}
+		result.played += shown
+		// The position advanced for the last part of the time since lastAdvance.
+		result.longestFreeze = max(result.longestFreeze, sample.time.Sub(lastAdvance)-shown)
+		lastAdvance = sample.time
 	}
 	result.longestFreeze = max(result.longestFreeze, to.Sub(lastAdvance))
 	return result
@@ -201,6 +228,39 @@ func (r *recording) measureWorstDelay(publishTimes map[segmentID]time.Time) time
 	return worst
 }
 
+func TestMediaThatAPlayerSkipsDoesNotShortenItsFreeze(t *testing.T) {
+	start := time.Now()
+	// Each player shows 1 s, freezes for 3 s, and shows 1 s. getSample returns false if it reports nothing in that tenth of a second.
+	for name, getSample := range map[string]func(tenth int, isFrozen bool) (positionSample, bool){
+		"browser whose audio continues": func(tenth int, isFrozen bool) (positionSample, bool) {
+			return positionSample{seconds: float64(tenth) / 10, lacksFrame: isFrozen}, true
+		},
+		"player that drops late frames": func(tenth int, isFrozen bool) (positionSample, bool) {
+			return positionSample{seconds: float64(tenth) / 10, isFrame: true}, !isFrozen
+		},
+		"browser that seeks by 1 s at the end": func(tenth int, isFrozen bool) (positionSample, bool) {
+			if isFrozen {
+				tenth = 10
+			} else if tenth > 40 {
+				tenth -= 20
+			}
+			return positionSample{seconds: float64(tenth) / 10}, true
+		},
+	} {
+		var observed recording
+		for tenth := range 51 {
+			if sample, isReported := getSample(tenth, tenth > 10 && tenth <= 40); isReported {
+				sample.time = start.Add(time.Duration(tenth) * 100 * time.Millisecond)
+				observed.addSample(sample)
+			}
+		}
+		actual := observed.measurePlayback(start, start.Add(5*time.Second))
+		if actual.played.Round(time.Millisecond) != 2*time.Second || actual.longestFreeze.Round(time.Millisecond) != 3*time.Second {
+			t.Errorf("%s: expected 2s of playback and a freeze of 3s, got %+v", name, actual)
+		}
+	}
+}
+
 func TestRecordingDetectsFreezesSeeksAndMissingSegments(t *testing.T) {
 	start := time.Now()
 	for name, testCase := range map[string]struct {
@@ -214,7 +274,7 @@ func TestRecordingDetectsFreezesSeeksAndMissingSegments(t *testing.T) {
 	} {
 		var observed recording
 		for index, position := range testCase.positions {
-			observed.addSample(positionSample{start.Add(time.Duration(index) * time.Second), position})
+			observed.addSample(positionSample{time: start.Add(time.Duration(index) * time.Second), seconds: position})
 		}
 		if actual := observed.measurePlayback(start, start.Add(4*time.Second)); actual != testCase.expected {
 			t.Errorf("%s: expected %+v, got %+v", name, testCase.expected, actual)

@@ -24,7 +24,8 @@ func TestHLSJSWithoutABackupContinuesWhenVariantsRestartInTurn(t *testing.T) {
 	}
 	startVariant("high")
 	startVariant("low")
-	viewers := startViewers(t, waitUntilListed(t, testCluster)+"?latency=normal", defaultHLSJS)
+	joinURL := waitUntilListed(t, testCluster) + "?latency=normal"
+	viewers := startViewers(t, joinURL, defaultHLSJS)
 	observed := viewers[0]
 	waitUntilPlaying(t, viewers)
 	stopVariant := func(name string) {
@@ -48,5 +49,6 @@ func TestHLSJSWithoutABackupContinuesWhenVariantsRestartInTurn(t *testing.T) {
 		}
 		return observed.checkPlayback(now.Add(-steadyDuration), now, maxSteadyFreeze)
 	})
-	testutil.ExpectIntermittentFailure(t, "N347", violation) // A player that has stayed on the lower variant gets only one 410.
+	// A player that has stayed on the lower variant gets only one 410.
+	testutil.ExpectIntermittentFailure(t, "N347", violation, boundByNewPlayer(t, joinURL, defaultHLSJS))
 }

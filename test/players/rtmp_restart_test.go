@@ -130,12 +130,15 @@ func (s *rtmpScenario) getVariantNames() (activeName, otherName string) {
 	return "high", "low"
 }
 
-// measureFrameGap returns the time since the last position sample, which samplerScript omits without a new frame.
-// measurePlayback understates these freezes, because the position advances during them or at their end.
+// measureFrameGap returns the time since the last position sample that has a frame.
 func (s *rtmpScenario) measureFrameGap() time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return time.Since(s.samples[len(s.samples)-1].time)
+	index := len(s.samples) - 1
+	for s.samples[index].lacksFrame {
+		index--
+	}
+	return time.Since(s.samples[index].time)
 }
 
 // detectFreeze returns an error as soon as the frame gap exceeds maxFrameGap while hasSymptom is true. If that does not happen,
@@ -187,7 +190,7 @@ func TestShakaContinuesAfterAShortAndALongerEncoderOutage(t *testing.T) {
 		return len(reloadMSNs) > 3 && !strings.Contains(logSinceSegment, "severity 2")
 	})
 	scenario.waitForNewSegment(t, name)
-	testutil.ExpectIntermittentFailure(t, "N372", violation)
+	testutil.ExpectIntermittentFailure(t, "N372", violation, boundByNewPlayer(t, scenario.joinURL, scenario.player))
 }
 
 // Shaka Player disables the first variant for 30 s, and does not request it when the second one gets 410.
@@ -219,7 +222,7 @@ func TestShakaContinuesWhenVariantsRestartInTurn(t *testing.T) {
 		return hadNoAlternative && strings.Contains(logSinceFault, " 410 http")
 	})
 	scenario.waitForNewSegment(t, firstName)
-	testutil.ExpectIntermittentFailure(t, "N364", violation)
+	testutil.ExpectIntermittentFailure(t, "N364", violation, boundByNewPlayer(t, scenario.joinURL, kind))
 }
 
 // video.js continues at the next MSN of the other variant, so its video buffer lacks the rest of the truncated segment.
@@ -235,7 +238,5 @@ func TestVideoJSWithSeparateAudioContinuesWhenItsVariantStops(t *testing.T) {
 		activeName, _ := scenario.getVariantNames()
 		return activeName == otherName && browsertest.Evaluate[int](t, scenario.tab, "document.querySelector('video').buffered.length") > 1
 	})
-	waitUntilPlaying(t, []viewer{scenario.viewer})
-	requirePlayback(t, scenario.viewer, faultTime, 2*promisedDelay)
-	testutil.ExpectIntermittentFailure(t, "N365", violation)
+	testutil.ExpectIntermittentFailure(t, "N365", violation, boundByFreeze(t, scenario.viewer, faultTime, 2*promisedDelay))
 }

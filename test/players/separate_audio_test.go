@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/testutil"
 )
 
@@ -44,17 +45,17 @@ func startLossyAudioBroadcast(t *testing.T) (live *broadcast, loseUpload func())
 	return live, func() { isArmed.Store(true) }
 }
 
-// checkPlaybackAfterFault plays live with kind, calls injectAudioFault, and returns an error if the player then freezes for over promisedDelay.
+// checkPlaybackAfterFault plays live with kind, calls injectAudioFault, and returns a violation if the player then freezes for over promisedDelay.
 // It fails the test unless the playlists advance after the fault, so that an expected failure does not cover a stopped relay.
-func checkPlaybackAfterFault(t *testing.T, live *broadcast, kind player, injectAudioFault func()) error {
+func checkPlaybackAfterFault(t *testing.T, live *broadcast, kind player, injectAudioFault func()) (observed viewer, faultTime time.Time, violation error) {
 	viewers := startViewers(t, live.getJoinURL(), kind)
 	waitUntilPlaying(t, viewers)
-	faultTime := markEvent(viewers, "inject the fault")
+	faultTime = markEvent(viewers, "inject the fault")
 	injectAudioFault()
 	time.Sleep(audioFaultDuration)
-	violation := viewers[0].checkPlayback(faultTime, time.Now(), promisedDelay)
+	violation = viewers[0].checkPlayback(faultTime, time.Now(), promisedDelay)
 	waitUntilPlaylistsAdvance(t, live)
-	return violation
+	return viewers[0], faultTime, violation
 }
 
 // waitUntilPlaylistsAdvance joins at live.home, and fails the test unless the first variant and every rendition list a new segment.
@@ -95,24 +96,29 @@ func waitUntilPlaylistsAdvance(t *testing.T, live *broadcast) {
 func TestVideoJSPassesAGapInTheOnlyAudio(t *testing.T) {
 	runInParallel(t)
 	live, loseUpload := startLossyAudioBroadcast(t)
-	testutil.ExpectIntermittentFailure(t, "N324", checkPlaybackAfterFault(t, live, defaultVideoJS, loseUpload))
+	observed, faultTime, violation := checkPlaybackAfterFault(t, live, defaultVideoJS, loseUpload)
+	const playlistDuration = config.DefaultListedSegments * time.Second // The freeze ends when the gap leaves the playlist.
+	testutil.ExpectIntermittentFailure(t, "N324", violation, boundByFreeze(t, observed, faultTime, playlistDuration+promisedDelay))
 }
 
 func TestGStreamerPassesAGapInTheOnlyAudio(t *testing.T) {
 	testutil.RequireLongMode(t)
 	runInParallel(t)
 	live, loseUpload := startLossyAudioBroadcast(t)
-	testutil.Must(t, checkPlaybackAfterFault(t, live, gstreamer, loseUpload))
+	_, _, violation := checkPlaybackAfterFault(t, live, gstreamer, loseUpload)
+	testutil.Must(t, violation)
 }
 
 func TestMPVContinuesWhenTimestampsOfSeparateAudioRestart(t *testing.T) {
 	runInParallel(t)
+	start := time.Now()
 	live := startBroadcast(t, broadcastOptions{format: streamFormat{isFragmentedMP4: true, hasSeparateAudio: true}})
 	live.waitForSegments(t, 12) // Video and audio both count. The freeze is as long as the first run.
-	testutil.ExpectIntermittentFailure(t, "K23", checkPlaybackAfterFault(t, live, mpv, func() {
+	observed, faultTime, violation := checkPlaybackAfterFault(t, live, mpv, func() {
 		live.stopEncoder(syscall.SIGKILL)
 		live.startEncoder(t)
-	}))
+	})
+	testutil.ExpectIntermittentFailure(t, "K23", violation, boundByFreeze(t, observed, faultTime, faultTime.Sub(start)+promisedDelay))
 }
 
 func TestMPVContinuesWhenTheSampleRateOfSeparateAudioChanges(t *testing.T) {
@@ -130,7 +136,8 @@ func TestMPVContinuesWhenTheSampleRateOfSeparateAudioChanges(t *testing.T) {
 			startEncoder(t, buildArguments("44100", ingestURL))
 		}
 	}})
-	testutil.ExpectIntermittentFailure(t, "N310", checkPlaybackAfterFault(t, live, mpv, changeSampleRate))
+	_, _, violation := checkPlaybackAfterFault(t, live, mpv, changeSampleRate)
+	testutil.ExpectIntermittentFailure(t, "N310", violation, boundByNewPlayer(t, live.getJoinURL(), mpv))
 }
 
 func TestMPVContinuesWhenTheChannelCountOfMultiplexedAudioChanges(t *testing.T) {
@@ -151,5 +158,5 @@ func TestMPVContinuesWhenTheChannelCountOfMultiplexedAudioChanges(t *testing.T) 
 	if violation != nil && !strings.Contains(viewers[0].formatLog(math.MaxInt), "Error decoding audio") {
 		t.Fatalf("expected a freeze only with audio that mpv cannot decode, got: %v", violation)
 	}
-	testutil.ExpectIntermittentFailure(t, "N348", violation)
+	testutil.ExpectIntermittentFailure(t, "N348", violation, boundByNewPlayer(t, live.getJoinURL(), mpv))
 }

@@ -28,7 +28,7 @@ func requireNoFreeze(t *testing.T, live *broadcast, viewers []viewer, event stri
 	time.Sleep(observationDuration)
 	for _, observed := range viewers {
 		if violation := checkEndAtSegmentReset(observed, faultTime, injectionEndTime); violation != nil {
-			testutil.ExpectIntermittentFailure(t, "N333", violation)
+			testutil.ExpectIntermittentFailure(t, "N333", violation, boundByNewPlayer(t, live.backup.GetJoinURL(streamName), observed.player))
 			continue
 		}
 		remaining = append(remaining, observed)

@@ -45,7 +45,7 @@ func TestVideoJSKeepsItsSubtitlesWhenItsEdgeLeaves(t *testing.T) {
 					break
 				}
 			}
-			testutil.ExpectIntermittentFailure(t, "N311", violation)
+			testutil.ExpectIntermittentFailure(t, "N311", violation, boundByFreeze(t, viewers[0], time.Now().Add(-steadyDuration), promisedDelay))
 		})
 	}
 }

@@ -2,6 +2,7 @@
 package promise
 
 import (
+	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -33,7 +34,7 @@ const machinePauseDuration = history.SegmentDuration / 2
 const referenceWindowMaxBytes = 256 << 20
 
 func TestMain(m *testing.M) {
-	if binaryPath != "" {
+	if flag.Parse(); binaryPath != "" || testing.Short() {
 		m.Run()
 		return
 	}
@@ -174,6 +175,9 @@ func runCheck(t *testing.T, clusterOptions harness.Options, loadOptions workload
 
 // startCluster returns a running cluster and its directory, which is kept if the test fails.
 func startCluster(t *testing.T, options harness.Options) (*harness.Cluster, string) {
+	if testing.Short() {
+		t.Skip("-short omits the tests that run segrelay")
+	}
 	directory, err := os.MkdirTemp("", fmt.Sprintf("segrelay-promise-%d-", options.Seed))
 	if err != nil {
 		t.Fatal(err)

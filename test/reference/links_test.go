@@ -57,7 +57,7 @@ func TestCitedTestsExist(t *testing.T) {
 }
 
 func TestCIRunsTheTestCommandOfTheREADME(t *testing.T) {
-	const pattern = `(?m)^(go test .* \./\.\.\.)`
+	const pattern = `(go test .*\./\.\.\.)`
 	expected, actual := findCaptures(pattern, readFile(t, "README.md")), findCaptures(pattern, readFile(t, ".ci/run"))
 	if len(expected) != 1 || !slices.Equal(expected, actual) {
 		t.Errorf("README.md has %q, and .ci/run has %q", expected, actual)

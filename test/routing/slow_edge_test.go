@@ -167,7 +167,8 @@ func (h *household) checkSlowEdge(b bottleneck, remainingShare float64, isBursty
 	if result.stallCount > 0 {
 		violation := fmt.Errorf("expected no stall, got %d of %v in all", result.stallCount, result.stallTime)
 		if remainingShare < 0.5 {
-			testutil.ExpectIntermittentFailure(h.t, "K18", violation)
+			// The slow edge has at most a quarter of the viewers, each of whom may stall once.
+			testutil.ExpectIntermittentFailure(h.t, "K18", violation, testutil.BoundAtMost("the stall count", int(result.stallCount), result.Viewers/4))
 		} else {
 			h.t.Error(violation)
 		}

@@ -88,7 +88,7 @@ func TestRepeatedPauseSchedules(t *testing.T) { runSchedules(t, selectRepeatedPa
 
 func TestDriftingRenditionSchedules(t *testing.T) { runSchedules(t, selectDrifting, 300) }
 
-// runSchedules runs defaultCount schedules, or 50 times as many in the long mode, and returns how many had a fork.
+// runSchedules runs defaultCount schedules, a fifth with -short or 50 times as many in the long mode, and returns how many had a fork.
 func runSchedules(t *testing.T, selectScenario func(seed uint64) scenario, defaultCount uint64) uint64 {
 	if *replaySeed != 0 {
 		c := newCluster(*replaySeed, plantNothing)
@@ -102,6 +102,8 @@ func runSchedules(t *testing.T, selectScenario func(seed uint64) scenario, defau
 	if lastSeed == 0 {
 		if lastSeed = defaultCount; testutil.IsLongMode() {
 			lastSeed *= 50
+		} else if testing.Short() {
+			lastSeed /= 5
 		}
 	}
 	var seeds, failureCount, epochCount, forkCount, savedCount atomic.Uint64

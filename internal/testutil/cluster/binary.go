@@ -20,9 +20,10 @@ var (
 )
 
 // BuildBinary returns the path of the segrelay executable, built at most once per test process.
-// The environment variable SEGRELAY_BINARY selects another one, such as a build with -race.
+// The environment variable SEGRELAY_BINARY selects another one, such as a build with -race. -short skips the test.
 func BuildBinary(t testing.TB) string {
 	t.Helper()
+	testutil.SkipInShortMode(t, "segrelay")
 	if path := os.Getenv("SEGRELAY_BINARY"); path != "" {
 		return path
 	}

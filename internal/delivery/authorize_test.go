@@ -8,22 +8,30 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 
+	"github.com/segrelay/segrelay/internal/access"
 	"github.com/segrelay/segrelay/internal/audience"
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/delivery/inbound"
 	"github.com/segrelay/segrelay/internal/delivery/sessiontoken"
-	"github.com/segrelay/segrelay/internal/session/jwtauth"
+	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
+// restrictStream makes the stream "final" require a JWT that satisfies settings.
+func (f *fixture) restrictStream(settings config.JWT, cdnVerifiedStreams ...string) {
+	file, err := access.LoadFile(&config.Cluster{
+		Streams: []config.Stream{{Name: "final", JWT: &settings}}, CDN: config.CDN{VerifiedStreams: cdnVerifiedStreams},
+	})
+	testutil.Must(f.t, err)
+	f.policy = file.GetPolicy("final")
+}
+
 // requireJWT makes the stream "final" require a JWT, and returns a query with one for subject.
-func (f *fixture) requireJWT(subject string) string {
+func (f *fixture) requireJWT(subject string, cdnVerifiedStreams ...string) string {
 	secret, path := []byte(strings.Repeat("secret!", 5)), filepath.Join(f.t.TempDir(), "secret")
 	testutil.Must(f.t, os.WriteFile(path, secret, 0o600))
-	verifier, err := jwtauth.LoadVerifier(config.JWT{SecretFiles: []config.Path{config.Path(path)}})
-	testutil.Must(f.t, err)
-	f.configure(func(s *Settings) { s.Verifiers = map[string]*jwtauth.Verifier{"final": verifier} })
+	f.restrictStream(config.JWT{SecretFiles: []config.Path{config.Path(path)}}, cdnVerifiedStreams...)
 	token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{"exp": f.now.Unix() + 600, "sub": subject}).SignedString(secret)
 	testutil.Must(f.t, err)
 	return "?token=" + token
@@ -35,7 +43,7 @@ func TestRevokedSubjectIsRefusedOnEveryRoute(t *testing.T) {
 	session := home.join(query)
 	other.join(other.requireJWT("fan"))
 	for name, f := range map[string]*fixture{"home": home, "other": other} {
-		f.configure(func(s *Settings) { s.CDN.VerifiedStreams = []string{"final"} })
+		f.requireJWT("fan", "final")
 		if location := f.get("/join/final.m3u8"+query, 302).HeaderValue("Location"); !strings.HasPrefix(location, "http://cdn.invalid/jwt/") {
 			t.Fatalf("%s: expected the full network to overflow to the CDN, got %s", name, location)
 		}
@@ -88,4 +96,25 @@ func FuzzEditedTokenIsRefused(f *testing.F) {
 			t.Errorf("stream %q and addition %q: expected valid=%t", stream, addition, isUnedited)
 		}
 	})
+}
+
+func TestUnreadableRulesRefuseEveryRoute(t *testing.T) {
+	f := newFixture(t)
+	f.enableCDN()
+	session, sealed := f.join(""), f.seal("low", 109, segment.KindMedia)
+	paths := []string{
+		joinPath, "/join/final.m3u8", "/cdn/final/master.m3u8", "/cdn/final/low/" + sealed.FileName(), session + "steering.json",
+		session + "low/index.m3u8", session + "low/parts.m3u8", session + "low/110.0-00000000.m4s",
+	}
+	for _, name := range []string{sealed.FileName(), sealed.Init.FileName(), sealed.Keys[0].Resource.FileName()} {
+		f.get(session+"low/"+name, 200)
+		paths = append(paths, session+"low/"+name)
+	}
+	held := f.start(session+"low/index.m3u8?_HLS_msn=110", transport.Request{}).requireHeld()
+	f.policy = &access.Policy{}
+	f.publish("low", 110)
+	requireHeader(t, held.finish(503), "Segrelay-Reason", "lacks-rules")
+	for _, path := range paths {
+		requireHeader(t, f.start(path, cacheRequest).finish(503), "Segrelay-Reason", "lacks-rules")
+	}
 }

@@ -108,7 +108,7 @@ func TestJWTStreamNeedsAVerifyingCDN(t *testing.T) {
 	f.start(f.getSegmentPath("/cdn/final/", "low", 109), cacheRequest).finish(403)
 	f.get("/join/final.m3u8"+query, 503)
 	f.get("/join/final.m3u8", 401)
-	f.configure(func(s *Settings) { s.CDN.VerifiedStreams = []string{"final"} })
+	f.requireJWT("fan", "final")
 	f.start(cdnJoinPath, cacheRequest).finish(200)
 	f.get("/join/final.m3u8?token=a.b.c", 401)
 }

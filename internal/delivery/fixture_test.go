@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/access"
 	"github.com/segrelay/segrelay/internal/audience"
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/delivery/edgecall"
@@ -75,6 +76,8 @@ type fixture struct {
 	keys     [][]byte
 	settings Settings
 	handler  *Handler
+	// policy is that of the stream "final".
+	policy *access.Policy
 }
 
 // newColdFixture returns the handler of the edge called name, one of edge-1 to edge-3, with an empty cache.
@@ -94,6 +97,7 @@ func newColdFixture(t testing.TB, name string) *fixture {
 	f.handler = NewHandler(t.Context(), Options{
 		Audience: audience.NewTracker("edge", slog.New(slog.DiscardHandler)),
 		Store:    f.store, Source: f.source, GetSessionKeys: func() [][]byte { return f.keys },
+		GetPolicy:          f.getPolicy,
 		IsRenditionOffered: func(_, rendition string) bool { return f.source.mayArrive && rendition != "unknown" },
 	}, f.settings, f.now)
 	return f
@@ -107,6 +111,13 @@ func newFixture(t testing.TB) *fixture {
 		f.publish("high", msn)
 	}
 	return f
+}
+
+func (f *fixture) getPolicy(stream string) *access.Policy {
+	if stream == "final" {
+		return f.policy
+	}
+	return nil
 }
 
 func (f *fixture) configure(edit func(*Settings)) {

@@ -59,7 +59,7 @@ func NewHandler(ctx context.Context, options Options, settings Settings, now tim
 	h.refuser = reply.NewRefuser(controller.IsConstrained, func() bool { return h.catalog.Source.GetLiveStatus().IsOriginCutOff })
 	h.renderer = &hls.Renderer{Catalog: h.catalog, GetPauseBacklog: sessions.GetPauseBacklog}
 	h.authorizer = authorize.NewStage(authorize.Options{
-		Audience: options.Audience, Sessions: sessions, Refuser: h.refuser, GetSessionKeys: options.GetSessionKeys,
+		Audience: options.Audience, Sessions: sessions, Refuser: h.refuser, GetSessionKeys: options.GetSessionKeys, GetPolicy: options.GetPolicy,
 	})
 	h.route = route.NewStage(route.Options{
 		Catalog: h.catalog, Renderer: h.renderer, Refuser: h.refuser, Authorizer: h.authorizer, Calls: calls,
@@ -104,7 +104,7 @@ func (h *Handler) serveViewer(request *transport.Request, parsed *inbound.Route,
 	switch parsed.Kind {
 	case inbound.EntryRoute, inbound.JoinRoute:
 		return h.serveJoin(request, parsed, now)
-	case inbound.CdnRoute:
+	case inbound.CDNRoute:
 		return h.serveCDN(request, parsed.Stream, parsed.Path, now)
 	}
 	return h.serveSession(request, parsed, now)

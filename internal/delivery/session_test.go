@@ -22,7 +22,6 @@ import (
 	"github.com/segrelay/segrelay/internal/delivery/route"
 	"github.com/segrelay/segrelay/internal/delivery/wait"
 	"github.com/segrelay/segrelay/internal/routing"
-	"github.com/segrelay/segrelay/internal/session/jwtauth"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
@@ -116,15 +115,9 @@ func TestJWTGuardsTheJoin(t *testing.T) {
 	if err := os.WriteFile(keyPath, keyFile, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	verifier, err := jwtauth.LoadVerifier(config.JWT{KeyFiles: []config.Path{config.Path(keyPath)}, Issuer: "backend", Audience: "viewers"})
-	if err != nil {
-		t.Fatal(err)
-	}
 	f := newFixture(t)
 	unauthenticated := newFixture(t).join("")
-	f.configure(func(s *Settings) {
-		s.Verifiers = map[string]*jwtauth.Verifier{"final": verifier}
-	})
+	f.restrictStream(config.JWT{KeyFiles: []config.Path{config.Path(keyPath)}, Issuer: "backend", Audience: "viewers"})
 	sign := func(method jwt.SigningMethod, key any, name string, value any) string {
 		claims := jwt.MapClaims{"exp": f.now.Unix() + 60, "iss": "backend", "aud": "viewers", name: value}
 		token, err := jwt.NewWithClaims(method, claims).SignedString(key)

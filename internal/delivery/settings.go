@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/access"
 	"github.com/segrelay/segrelay/internal/admission"
 	"github.com/segrelay/segrelay/internal/audience"
 	"github.com/segrelay/segrelay/internal/cache"
@@ -14,7 +15,6 @@ import (
 	"github.com/segrelay/segrelay/internal/delivery/route"
 	"github.com/segrelay/segrelay/internal/delivery/wait"
 	"github.com/segrelay/segrelay/internal/routing"
-	"github.com/segrelay/segrelay/internal/session/jwtauth"
 )
 
 // Settings are the options that a reload may change. A Handler never modifies them.
@@ -29,8 +29,6 @@ type Settings struct {
 
 	CDN CDNSettings
 
-	// Verifiers holds the verifier of each stream that requires a JWT.
-	Verifiers map[string]*jwtauth.Verifier
 	// LowLatencyStreams lists the streams whose joins get parts by default.
 	LowLatencyStreams []string
 	// SessionLifetime is the age up to which a token is accepted from a viewer that the node does not know.
@@ -56,8 +54,6 @@ type CDNSettings struct {
 	URL string
 	// Copies is the reserved bandwidth, as a multiple of each stream's rate.
 	Copies int
-	// VerifiedStreams lists the streams whose JWTs the CDN verifies.
-	VerifiedStreams []string
 }
 
 // Source is what a Handler needs from the node's parents.
@@ -68,6 +64,8 @@ type Options struct {
 	Store    *cache.Store
 	Source   Source
 	Audience *audience.Tracker
+	// GetPolicy returns nil for a stream that anyone may play. It must not block or allocate.
+	GetPolicy func(stream string) *access.Policy
 	// GetSessionKeys returns the keys of the session tokens. The first signs, and all verify.
 	GetSessionKeys func() [][]byte
 	// IsRenditionOffered reports whether the node or a parent holds any of a rendition. It must not block.
@@ -80,8 +78,7 @@ type Options struct {
 // Configure replaces the settings. No session is affected.
 func (h *Handler) Configure(settings Settings, now time.Time) {
 	h.authorizer.Configure(authorize.Settings{
-		Verifiers: settings.Verifiers, SessionLifetime: settings.SessionLifetime,
-		AcceptsCDNToken: settings.CDN.AcceptsToken, CDNVerifiedStreams: settings.CDN.VerifiedStreams,
+		SessionLifetime: settings.SessionLifetime, AcceptsCDNToken: settings.CDN.AcceptsToken,
 	})
 	h.admit.Configure(admit.Settings{Limits: settings.Limits, CDNCopies: settings.CDN.Copies})
 	h.route.Configure(route.Settings{

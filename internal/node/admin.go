@@ -85,6 +85,8 @@ func (n *Node) buildSummary() peer.Summary {
 func (n *Node) buildReport() *status.Report {
 	report := n.monitor.getSample()
 	report.Version, report.ConfigDigest, report.Generations = cmp.Or(n.options.Version, "unknown"), n.cluster.Load().Digest, n.bundle.Generations()
+	accessStatus := n.access.GetStatus()
+	report.AccessDigest, report.AccessProblem = accessStatus.StreamsDigest, accessStatus.Problem
 	report.AuthorityDigest = n.bundle.GetAuthorityDigest()
 	if misplaced := n.misplacedAddresses.Load(); misplaced != nil {
 		report.MisplacedAddresses = *misplaced

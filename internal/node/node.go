@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/segrelay/segrelay/internal/access"
 	"github.com/segrelay/segrelay/internal/audiencesync"
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/config"
@@ -69,6 +70,7 @@ type Node struct {
 	loads      *loadExchange
 	monitor    *monitor
 	audience   *audiencesync.Service
+	access     *access.Service
 
 	isDraining atomic.Bool
 	closers    []func()
@@ -116,6 +118,9 @@ func (n *Node) start(cluster *config.Cluster) (err error) {
 		return err
 	}
 	n.onClose(n.peers.Close)
+	if err := n.startAccess(cluster); err != nil {
+		return err
+	}
 	n.audience = audiencesync.Start(audiencesync.Options{
 		Self: n.self, DataDirectory: n.options.DataDirectory, GetCluster: n.cluster.Load, Bundle: n.bundle, Peers: n.peers,
 		Registerer: n.registry, Logger: n.logger,
@@ -170,11 +175,16 @@ func (n *Node) Reload() error {
 	if err != nil {
 		return err
 	}
+	accessFile, err := access.LoadFile(cluster)
+	if err != nil {
+		return err
+	}
 	// The bundle is the last step that can fail, because it applies at once.
 	if err := n.bundle.Reload(); err != nil {
 		return err
 	}
 	n.peers.CloseRetiredConnections()
+	n.access.Reload(accessFile, time.Now())
 	applyViewerSettings()
 	n.loads.table.SetNetwork(routing.NewNetwork(listEdges(cluster)))
 	n.cluster.Store(cluster)
@@ -230,11 +240,14 @@ func (n *Node) Close() {
 
 // CheckReady returns nil if the node is caught up and not draining, and otherwise the reason.
 func (n *Node) CheckReady() error {
+	accessStatus := n.access.GetStatus()
 	switch state, audienceError := n.source.State(), n.audience.CheckReady(); {
 	case n.isDraining.Load():
 		return errors.New("draining")
 	case state != cache.StateServing:
 		return errors.New(state.String())
+	case accessStatus.IsBlocking:
+		return errors.New(accessStatus.Problem)
 	case audienceError != nil:
 		return audienceError
 	case n.origin != nil:
@@ -259,12 +272,7 @@ func (n *Node) runUntilClose(work func(context.Context)) {
 	})
 }
 
-// repeatUntilClose calls work in the background at each multiple of interval.
-func (n *Node) repeatUntilClose(interval time.Duration, work func(now time.Time)) {
-	n.runUntilClose(func(ctx context.Context) { tick.Repeat(ctx, interval, work) })
-}
-
-// repeatForViewers is repeatUntilClose with twice the interval on an idle edge, whose cost is mostly wake-ups.
+// repeatForViewers calls work at each multiple of interval, or of twice that on an idle edge, whose cost is mostly wake-ups.
 func (n *Node) repeatForViewers(interval time.Duration, work func(now time.Time)) {
 	getInterval := func() time.Duration {
 		if n.isIdleEdge.Load() {
@@ -284,7 +292,8 @@ func CheckFiles(options Options) error {
 	}
 	_, bundleError := loadBundle(cluster, self)
 	_, _, viewerError := loadViewerSettings(cluster, self)
-	return errors.Join(bundleError, viewerError)
+	_, accessError := access.LoadFile(cluster)
+	return errors.Join(bundleError, viewerError, accessError)
 }
 
 func loadBundle(cluster *config.Cluster, self config.Node) (*credentials.Bundle, error) {

@@ -62,7 +62,7 @@ func (o *originRole) setSummaryLinks(neighbors []origin.Neighbor) {
 			o.summaryLinks[target] = link
 			delete(previous, target)
 		} else if neighbor.IsOrigin {
-			o.summaryLinks[target] = peer.OpenLink(peer.LinkOptions{Address: neighbor.Address, TLS: neighbor.TLS, BuildReport: o.buildReport, OnPublished: o.node.audience.ReceiveRules})
+			o.summaryLinks[target] = peer.OpenLink(peer.LinkOptions{Address: neighbor.Address, TLS: neighbor.TLS, BuildReport: o.buildReport, OnPublished: o.node.receiveRules})
 		}
 	}
 	for _, link := range previous {

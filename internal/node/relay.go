@@ -44,5 +44,5 @@ func (n *Node) buildUpstreamSettings(cluster *config.Cluster) upstream.Settings 
 
 func (n *Node) receiveTopic(topic string, value json.RawMessage) {
 	n.loads.receiveDigest(topic, value)
-	n.audience.ReceiveRules(topic, value)
+	n.receiveRules(topic, value)
 }

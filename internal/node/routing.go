@@ -43,7 +43,7 @@ func loadRoutingSettings(cluster *config.Cluster, settings *delivery.Settings) (
 	settings.Limits.ReserveRatio = routing.ComputeReserveRatio(settings.Self, others, hasZoneReserve,
 		func(edge routing.Edge) float64 { return cmp.Or(sizes[edge.Name], 1) })
 	if cdn := cluster.CDN; len(cdn.TokenSHA256) > 0 {
-		settings.CDN = delivery.CDNSettings{AcceptsToken: cdn.AcceptsToken, URL: cdn.URL, Copies: cdn.Copies, VerifiedStreams: cdn.VerifiedStreams}
+		settings.CDN = delivery.CDNSettings{AcceptsToken: cdn.AcceptsToken, URL: cdn.URL, Copies: cdn.Copies}
 	}
 	if settings.Locator, err = loadLocator(cluster.Routing); err != nil {
 		return fmt.Errorf("routing.geoip_database %s: %w", cluster.Routing.GeoIPDatabase, err)

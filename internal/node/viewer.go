@@ -47,7 +47,7 @@ func (n *Node) startViewerRole(cluster *config.Cluster) (*viewerRole, error) {
 	v := &viewerRole{}
 	v.certificate.Store(certificate)
 	v.handler = delivery.NewHandler(ctx, delivery.Options{
-		Store: n.store, Source: n.source, GetSessionKeys: n.bundle.SessionKeys,
+		Store: n.store, Source: n.source, GetPolicy: n.access.GetPolicy, GetSessionKeys: n.bundle.SessionKeys,
 		IsRenditionOffered: n.source.IsOffered, Audience: n.audience.Tracker, Logger: n.logger,
 		NewEdgeTLS: func(host string) *tls.Config { return n.bundle.NewEdgeCallTLS(host, nil) },
 	}, settings, time.Now())
@@ -139,7 +139,7 @@ func (v *viewerRole) collectIterations(metrics chan<- prometheus.Metric) {
 	metrics <- prometheus.MustNewConstHistogram(iterationDescription, totalCount, stats.BusyTime.Seconds(), buckets)
 }
 
-// prepareReload reads the certificate and the JWT keys again. Nothing changes until the caller calls apply.
+// prepareReload reads the certificate again. Nothing changes until the caller calls apply.
 func (v *viewerRole) prepareReload(cluster *config.Cluster, self config.Node) (apply func(), err error) {
 	settings, certificate, err := loadViewerSettings(cluster, self)
 	if err != nil {

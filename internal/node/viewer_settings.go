@@ -7,7 +7,6 @@ import (
 	"github.com/segrelay/segrelay/internal/admission"
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/delivery"
-	"github.com/segrelay/segrelay/internal/session/jwtauth"
 	"github.com/segrelay/segrelay/internal/transport"
 	"github.com/segrelay/segrelay/internal/transport/server"
 )
@@ -27,7 +26,6 @@ func loadViewerSettings(cluster *config.Cluster, self config.Node) (delivery.Set
 			MaxViewers: viewer.MaxViewers, MaxBitsPerSecond: int64(viewer.MaxBandwidth), IsMeasured: viewer.MeasureSaturation,
 			InterfaceBitsPerSecond: readInterfaceSpeed(),
 		},
-		Verifiers:            map[string]*jwtauth.Verifier{},
 		RecordsAddresses:     viewer.RecordAddresses,
 		SessionLifetime:      viewer.SessionLifetime,
 		SharedURL:            self.SharedURL,
@@ -45,14 +43,6 @@ func loadViewerSettings(cluster *config.Cluster, self config.Node) (delivery.Set
 		if stream.Latency == config.LatencyLow {
 			settings.LowLatencyStreams = append(settings.LowLatencyStreams, stream.Name)
 		}
-		if stream.JWT == nil {
-			continue
-		}
-		verifier, err := jwtauth.LoadVerifier(*stream.JWT)
-		if err != nil {
-			return delivery.Settings{}, nil, fmt.Errorf("jwt of stream %s: %w", stream.Name, err)
-		}
-		settings.Verifiers[stream.Name] = verifier
 	}
 	if viewer.TLSCert == "" {
 		return settings, nil, nil

@@ -62,11 +62,12 @@ func (t *Tree) findProblems(cluster *config.Cluster, reports map[string]*Report,
 	}
 
 	commonGenerations := findMostCommon(reports, func(report *Report) string { return report.Generations })
+	expectedAccess := describeExpectedAccess(cluster)
 	var conditions []condition
 	nodesByCondition := map[condition][]string{}
 	for index := range t.Nodes {
 		node := &t.Nodes[index]
-		for _, found := range node.listConditions(cluster.Digest, commonGenerations, commonVersion) {
+		for _, found := range slices.Concat(expectedAccess.listConditions(node), node.listConditions(cluster.Digest, commonGenerations, commonVersion)) {
 			if nodesByCondition[found] == nil {
 				conditions = append(conditions, found)
 			}

@@ -50,6 +50,9 @@ type Report struct {
 
 	Version      string `json:"version,omitempty"`
 	ConfigDigest string `json:"config,omitempty"`
+	// AccessDigest and AccessProblem are the StreamsDigest and Problem of access.Status.
+	AccessDigest  string `json:"access,omitempty"`
+	AccessProblem string `json:"access_problem,omitempty"`
 	// Cipher names the library that encrypts TLS 1.3 for viewers. It is empty without TLS.
 	Cipher string `json:"cipher,omitempty"`
 	// MissingKernelSettings lists the packaged sysctl keys that are not in force on an edge for remote viewers.

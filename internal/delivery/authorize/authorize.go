@@ -2,41 +2,39 @@
 package authorize
 
 import (
-	"slices"
+	"errors"
 	"sync/atomic"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/access"
 	"github.com/segrelay/segrelay/internal/audience"
 	"github.com/segrelay/segrelay/internal/delivery/inbound"
 	"github.com/segrelay/segrelay/internal/delivery/reply"
 	"github.com/segrelay/segrelay/internal/delivery/sessiontoken"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/session"
-	"github.com/segrelay/segrelay/internal/session/jwtauth"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
-// Options are the fixed dependencies of an Stage.
+// Options are the fixed dependencies of a Stage.
 type Options struct {
 	Audience *audience.Tracker
 	Sessions interface {
 		Find(token string) *session.Session
 	}
 	Refuser *reply.Refuser
+	// GetPolicy returns nil for a stream that anyone may play. It must not block or allocate.
+	GetPolicy func(stream string) *access.Policy
 	// GetSessionKeys returns the keys of the session tokens. The first signs, and all verify.
 	GetSessionKeys func() [][]byte
 }
 
 // Settings are the options that a reload may change.
 type Settings struct {
-	// Verifiers holds the verifier of each stream that requires a JWT.
-	Verifiers map[string]*jwtauth.Verifier
 	// SessionLifetime is the age up to which a token is accepted from a viewer that the node does not know.
 	SessionLifetime time.Duration
 	// AcceptsCDNToken, unless nil, reports whether a Bearer token is that of a downstream cache.
 	AcceptsCDNToken func(token string) bool
-	// CDNVerifiedStreams lists the streams whose JWTs the CDN verifies.
-	CDNVerifiedStreams []string
 }
 
 // Stage decides who may play a stream.
@@ -59,22 +57,26 @@ func (s *Stage) Configure(settings Settings) { s.settings.Store(&settings) }
 func (s *Stage) Authorize(request *transport.Request, route *inbound.Route, now time.Time) (transport.Result, bool) {
 	var cause reply.Reason
 	revocationSync := s.Audience.GetRevocationSync() // It is read before the rules, which may change in between.
-	switch settings := s.settings.Load(); {
+	switch settings, policy := s.settings.Load(), s.GetPolicy(route.Stream); {
+	case policy.IsUnreadable():
+		cause = reply.ReasonLacksRules
 	case route.Kind == inbound.SessionRoute:
 		cause = s.checkSessionToken(route, now)
-	case route.Kind == inbound.CdnRoute && (settings.AcceptsCDNToken == nil || !settings.AcceptsCDNToken(inbound.FindBearerToken(request))):
+	case route.Kind == inbound.CDNRoute && (settings.AcceptsCDNToken == nil || !settings.AcceptsCDNToken(inbound.FindBearerToken(request))):
 		cause = reply.ReasonInvalidCDNToken
 	case segment.ValidateName(route.Stream) != nil:
 		cause = reply.ReasonUnknownStream
-	case route.Kind == inbound.CdnRoute:
-		if !s.AllowsCDN(route.Stream) {
+	case route.Kind == inbound.CDNRoute:
+		if !policy.AllowsCDN() {
 			cause = reply.ReasonCDNUnverified
 		}
-	case settings.Verifiers[route.Stream] != nil:
+	case policy != nil:
 		subject := inbound.GetState(request).Subject
 		if subject == "" {
-			subClaim, err := settings.Verifiers[route.Stream].Verify(inbound.FindJWT(request), route.Stream, now)
-			if err != nil {
+			subClaim, err := policy.VerifyJWT(inbound.FindJWT(request), route.Stream, now)
+			if errors.Is(err, access.ErrUndecidable) {
+				return s.Refuser.Refuse(request, reply.ReasonLacksRules, now), false
+			} else if err != nil {
 				return s.Refuser.RefuseWithMessage(request, reply.ReasonInvalidJWT, err.Error(), now), false
 			}
 			subject = audience.DeriveSubject(subClaim, inbound.FindJWT(request))
@@ -122,7 +124,7 @@ func (s *Stage) VerifyToken(token, stream string, now time.Time) (sessiontoken.C
 	settings := s.settings.Load()
 	claims, isSigned := sessiontoken.Parse(token, stream, s.GetSessionKeys())
 	isUnexpired := now.Sub(claims.IssuedAt) <= settings.SessionLifetime
-	isAuthorized := claims.IsAuthenticated || settings.Verifiers[stream] == nil
+	isAuthorized := claims.IsAuthenticated || !s.RequiresJWT(stream)
 	return claims, isSigned && isUnexpired && isAuthorized
 }
 
@@ -141,10 +143,10 @@ func (s *Stage) CanMoveSession(stream, token string, now time.Time) bool {
 
 // RequiresJWT reports whether a join of stream needs a JWT.
 func (s *Stage) RequiresJWT(stream string) bool {
-	return s.settings.Load().Verifiers[stream] != nil
+	return s.GetPolicy(stream) != nil
 }
 
 // AllowsCDN reports whether a cache may fetch stream.
 func (s *Stage) AllowsCDN(stream string) bool {
-	return !s.RequiresJWT(stream) || slices.Contains(s.settings.Load().CDNVerifiedStreams, stream)
+	return s.GetPolicy(stream).AllowsCDN()
 }

@@ -13,7 +13,7 @@ const (
 	MultivariantName = "master.m3u8"
 	SteeringName     = "steering.json"
 	EntryDirectory   = "/join/"
-	CdnDirectory     = "/cdn/"
+	CDNDirectory     = "/cdn/"
 	// sessionDirectory is the path element before the token.
 	sessionDirectory = "s/"
 )
@@ -27,8 +27,8 @@ const (
 	JoinRoute
 	// SessionRoute is /live/STREAM/s/TOKEN/PATH, which needs a session token.
 	SessionRoute
-	// CdnRoute is /cdn/STREAM/PATH, which needs the token of a downstream cache.
-	CdnRoute
+	// CDNRoute is /cdn/STREAM/PATH, which needs the token of a downstream cache.
+	CDNRoute
 )
 
 // Route is the parsed path of a request for a stream. Its strings belong to the request.
@@ -56,9 +56,9 @@ func ParseRoute(path string) (Route, bool) {
 		stream, isPlaylist := strings.CutSuffix(rest, ".m3u8")
 		return Route{Kind: EntryRoute, Stream: stream}, isPlaylist
 	}
-	rest, isCDN := strings.CutPrefix(path, CdnDirectory)
+	rest, isCDN := strings.CutPrefix(path, CDNDirectory)
 	stream, rest, _ := strings.Cut(rest, "/")
-	return Route{Kind: CdnRoute, Stream: stream, Path: rest}, isCDN
+	return Route{Kind: CDNRoute, Stream: stream, Path: rest}, isCDN
 }
 
 // Target is a parsed request for a rendition. Under /cdn/ it has no token and no session. Its strings belong to the request.

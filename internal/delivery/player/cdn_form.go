@@ -39,7 +39,7 @@ func AppendForm(location string, request *transport.Request) string {
 
 // IdentifyRecipient is Identify for any route. Under /cdn/ only the URL counts.
 func IdentifyRecipient(request *transport.Request) Kind {
-	if !strings.HasPrefix(request.Path, inbound.CdnDirectory) {
+	if !strings.HasPrefix(request.Path, inbound.CDNDirectory) {
 		return Identify(request)
 	}
 	switch name, _ := inbound.FindQueryValue(request.Query, FormParameter); name {

@@ -40,6 +40,7 @@ const (
 	ReasonRevoked
 	ReasonSessionLimit
 	ReasonRenditionStopped
+	ReasonLacksRules
 	reasonCount
 )
 
@@ -91,6 +92,7 @@ func describeReasons() [reasonCount]reasonDescription {
 		ReasonCDNUnverified:    {"cdn-unverified", http.StatusForbidden, "this stream requires a JWT and is not in cdn.verified_streams", 0, 0, nil},
 		ReasonHintWithdrawn:    {"hint-withdrawn", http.StatusNotFound, "no such part; the stream has continued with another one", 0, 0, nil},
 		ReasonInvalidLatency:   {"invalid-latency", http.StatusBadRequest, "expected latency=low or latency=normal", 0, 0, nil},
+		ReasonLacksRules:       {"lacks-rules", unavailable, "this node cannot enforce the access rules of this stream", 0, 0, nil},
 		ReasonCDNRate:          {"cdn-rate", unavailable, "the caches fetch more than cdn.copies times the stream's rate", 1, 3, nil},
 	}
 }

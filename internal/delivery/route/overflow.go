@@ -22,7 +22,7 @@ func (s *Stage) overflowJoin(request *transport.Request, stream string, now time
 		baseURL += "/jwt/" + url.PathEscape(inbound.FindJWT(request))
 	}
 	s.overflows.Inc()
-	return reply.Respond(reply.NewRedirect(player.AppendForm(baseURL+inbound.CdnDirectory+stream+"/"+inbound.MultivariantName+inbound.FormatLatencyQuery(request), request))), true
+	return reply.Respond(reply.NewRedirect(player.AppendForm(baseURL+inbound.CDNDirectory+stream+"/"+inbound.MultivariantName+inbound.FormatLatencyQuery(request), request))), true
 }
 
 // overflowSession redirects the media playlist of a watching viewer for whom no edge has room to the CDN, or else
@@ -53,6 +53,6 @@ func (s *Stage) redirectToCDN(request *transport.Request, t *inbound.Target) *tr
 		request = s.addListedEnd(request, t) // The cached playlist may end before the player's.
 	}
 	// inbound.FromParameter and inbound.PlayedParameter would give the viewers of each second their own cache key, and CMCD each request.
-	location := inbound.AppendQuery(s.settings.Load().CDNURL+inbound.CdnDirectory+t.Stream+"/"+t.Rendition+"/"+t.FileName, request, nil, "CMCD", inbound.FromParameter, inbound.PlayedParameter)
+	location := inbound.AppendQuery(s.settings.Load().CDNURL+inbound.CDNDirectory+t.Stream+"/"+t.Rendition+"/"+t.FileName, request, nil, "CMCD", inbound.FromParameter, inbound.PlayedParameter)
 	return reply.NewRedirect(player.AppendForm(location, request))
 }

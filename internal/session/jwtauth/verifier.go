@@ -32,6 +32,7 @@ type Verifier struct {
 	// keys holds public keys and secrets. Each algorithm accepts only its own Go type of key.
 	keys             []jwt.VerificationKey
 	issuer, audience string
+	lacksSecret      bool
 }
 
 // streamClaims adds the optional claim that restricts a JWT to one stream.

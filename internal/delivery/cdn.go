@@ -7,7 +7,6 @@ import (
 	"github.com/segrelay/segrelay/internal/delivery/hls"
 	"github.com/segrelay/segrelay/internal/delivery/inbound"
 	"github.com/segrelay/segrelay/internal/delivery/reply"
-	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -23,7 +22,7 @@ func (h *Handler) serveCDN(request *transport.Request, stream, path string, now 
 	switch {
 	case path == inbound.MultivariantName:
 		result = h.serveSharedMultivariant(request, stream, now)
-	case fileName == playlist.MediaPlaylistName, fileName == playlist.PartPlaylistName:
+	case parsed.IsPlaylist():
 		result = h.serveSharedMediaPlaylist(request, &parsed, now)
 	case segment.IsResourceFileName(fileName):
 		result = h.wait.ServeResource(request, &parsed, reply.SegmentCacheControl, now)

@@ -9,7 +9,6 @@ import (
 	"github.com/segrelay/segrelay/internal/delivery/player"
 	"github.com/segrelay/segrelay/internal/delivery/reply"
 	"github.com/segrelay/segrelay/internal/delivery/wait"
-	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -29,7 +28,7 @@ func (h *Handler) serveSession(request *transport.Request, parsed *inbound.Route
 	t.Rendition, t.FileName, _ = strings.Cut(parsed.Path, "/")
 	var result transport.Result
 	switch {
-	case t.FileName == playlist.MediaPlaylistName, t.FileName == playlist.PartPlaylistName:
+	case t.IsPlaylist():
 		wait.RecordReturn(request, t.Session)
 		result = h.serveMediaPlaylist(request, &t, now)
 	case segment.IsResourceFileName(t.FileName):

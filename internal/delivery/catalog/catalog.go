@@ -48,7 +48,7 @@ func (c *Catalog) GetRenditions(streamName string) map[string]*cache.Rendition {
 func (c *Catalog) FindRendition(t *inbound.Target) (*cache.Rendition, <-chan struct{}) {
 	changed := c.Store.Changed()
 	if rendition := c.Store.Rendition(t.Stream, t.Rendition); rendition != nil {
-		if head := rendition.Head(); head.IsWithdrawn() || ladder.IsSuperseded(c.Store.Stream(t.Stream), head) {
+		if head := rendition.Head(); !t.IsPlaylist() && (head.IsWithdrawn() || ladder.IsSuperseded(c.Store.Stream(t.Stream), head)) {
 			rendition = cmp.Or(c.findFileHolder(t), rendition)
 		}
 		return rendition, rendition.Changed()

@@ -4,6 +4,7 @@ package inbound
 import (
 	"strings"
 
+	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/session"
 	"github.com/segrelay/segrelay/internal/transport"
@@ -65,6 +66,11 @@ func ParseRoute(path string) (Route, bool) {
 type Target struct {
 	Stream, Token, Rendition, FileName string
 	Session                            *session.Session
+}
+
+// IsPlaylist reports whether t names a media playlist.
+func (t *Target) IsPlaylist() bool {
+	return t.FileName == playlist.MediaPlaylistName || t.FileName == playlist.PartPlaylistName
 }
 
 // FormatSessionURL returns the directory of a session on edge.

@@ -26,6 +26,9 @@ const LatencyParameter = "latency"
 
 // FindQueryValue returns the first value of name in a raw query, not percent-decoded.
 func FindQueryValue(query, name string) (value string, found bool) {
+	if !strings.Contains(query, name) { // Most calls ask for a parameter that playback does not send.
+		return "", false
+	}
 	for pair := range strings.SplitSeq(query, "&") {
 		if key, value, _ := strings.Cut(pair, "="); key == name {
 			return value, true

@@ -111,15 +111,16 @@ func (p *probedCapacity) allowsDemand(demandRate float64) bool {
 // ShouldProbe reports whether the caller must start a burst probe, and pass its result to Tick. measuredShare is the ratio
 // of the rate that the encoders produce to the reserved one.
 func (c *Controller) ShouldProbe(measuredShare float64) bool {
-	limits, evidence, reserved := c.limits.Load(), &c.capacity.Load().evidence, c.reserved.load()
+	m, evidence := c.getMeasurements(), &c.latest.Load().evidence
+	limits, reserved := &m.Limits, m.Load
 	probed, demandRate := &evidence.probed, reserved.sumDemand().ByteRate/probeThresholdShare
-	if !limits.needsEvidence() || reserved.count < minViewerCount || evidence.isDistant || c.IsLate() || probed.delay > 0 {
+	if !limits.needsEvidence() || reserved.Count < minViewerCount || evidence.isDistant || c.IsLate() || probed.delay > 0 {
 		return false
 	} else if probed.isLimit {
-		return demandRate > limits.getJoinPriority().measuredShare*probed.rate
+		return demandRate > m.getJoinPriority().measuredShare*probed.rate
 	}
 	return measuredShare*demandRate > max(assumedRate, joinShare*evidence.provenRate) && !probed.allowsDemand(measuredShare*demandRate)
 }
 
 // GetDemandRate returns the bytes a second that the sessions which have requested a rendition have reserved.
-func (c *Controller) GetDemandRate() float64 { return c.reserved.load().watching.ByteRate }
+func (c *Controller) GetDemandRate() float64 { return c.reserved.load().Watching.ByteRate }

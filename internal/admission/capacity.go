@@ -8,22 +8,8 @@ import (
 // A capacity is averaged over about averagingTime. A backlog measures it anew, over about backlogAveragingTime.
 const averagingTime, backlogAveragingTime = 4 * time.Second, time.Second
 
-// capacity is an immutable snapshot of the measurements.
-type capacity struct {
-	// workRate is the CPU's Demand.computeWork a second, and linkRate the link's bytes a second. Each is infinite without evidence.
-	workRate, linkRate float64
-	// joinWorkRate is at most workRate, and replaces it for joins and switches.
-	joinWorkRate float64
-	// isLinkMeasured is false if linkRate is only the interface's speed.
-	isLinkMeasured                                                 bool
-	isLate, isSlow, isOverbooked, isConstrained, hasHandshakeQueue bool
-	evidence                                                       evidence
-}
-
-// computeUtilization returns the greater of the shares of the two capacities that demand takes.
-func (c *capacity) computeUtilization(demand Demand) float64 {
-	return max(demand.ByteRate/c.linkRate, demand.computeWork()/c.workRate)
-}
+// lateBacklogAge is the shortest backlog of a link that measures it.
+const lateBacklogAge = 700 * time.Millisecond
 
 // rateAverage is the work per second of busy time, with exponential weights.
 type rateAverage struct {
@@ -47,25 +33,24 @@ func (a *rateAverage) getRate() float64 {
 type resourceMeter struct {
 	// usual covers all busy time, and inBacklog only the present backlog.
 	usual, inBacklog rateAverage
-	// backlogAge is how long work has waited for the resource without a break, during backlogTickCount ticks.
-	backlogAge       time.Duration
-	backlogTickCount int
+	// backlogAge is how long work has waited for the resource without a break.
+	backlogAge time.Duration
 }
 
 // extendBacklog takes a tick of length elapsed, throughout which work has waited.
 func (m *resourceMeter) extendBacklog(work float64, busyTime, elapsed time.Duration) {
-	m.backlogAge, m.backlogTickCount = m.backlogAge+elapsed, m.backlogTickCount+1
+	m.backlogAge += elapsed
 	m.inBacklog.addSample(work, busyTime, elapsed, backlogAveragingTime)
 }
 
 func (m *resourceMeter) endBacklog() { *m = resourceMeter{usual: m.usual} }
 
-// detectLateness reports whether the backlog has lasted minAge, and has been served so slowly that viewers who need
-// loadRate have fallen maxLateness behind. With replacesCapacity, the rate in that backlog then becomes the capacity.
-func (m *resourceMeter) detectLateness(loadRate float64, minAge time.Duration, replacesCapacity bool) bool {
-	isLate := m.backlogAge >= minAge && m.isBehind(loadRate)
-	if isLate && replacesCapacity {
-		m.usual = m.inBacklog
+// measureLag returns how far the backlog has left viewers who need loadRate behind. From slowLag, its rate becomes the capacity.
+func (m *resourceMeter) measureLag(loadRate float64) time.Duration {
+	lag := time.Duration(float64(m.backlogAge) * max(1-sustainableShare*m.inBacklog.getRate()/max(loadRate, 1), 0))
+	if m.backlogAge < lateBacklogAge || lag < slowLag {
+		return 0
 	}
-	return isLate
+	m.usual = m.inBacklog
+	return max(lag, lateLag)
 }

@@ -1,6 +1,3 @@
-// Package admission decides whether a node can serve another viewer. Every session reserves its rendition's peak
-// demand, and the reservations must fit in a share of two measured capacities, the CPU's and the link's. A node whose
-// responses are late reports no room. docs/admission.md states the model. The package does no I/O and reads no clock.
 package admission
 
 import (
@@ -8,12 +5,8 @@ import (
 	"sync/atomic"
 )
 
-const (
-	// minViewerCount is the smallest audience whose measurements describe the node and not the viewers.
-	minViewerCount = 10
-	// meanJoinShare of the highest rendition's rate is what a join is expected to choose.
-	meanJoinShare = 0.6
-)
+// The first renditions of admitted joins may fill startShare of the budget.
+const startShare = (switchShare + watchingShare) / 2
 
 // Verdict is the answer to a request for capacity.
 type Verdict int
@@ -32,8 +25,8 @@ const (
 // Controller holds the reservations and the capacity of one node. It is safe for concurrent use and takes no lock: a
 // request adds its claim to atomic totals, compares them with the snapshot of the latest Tick, and removes the claim if it does not fit.
 type Controller struct {
-	limits   atomic.Pointer[Limits]
-	capacity atomic.Pointer[capacity]
+	limits atomic.Pointer[Limits]
+	latest atomic.Pointer[snapshot]
 	// joinDemand is that of the join for which Status.IsFull is computed.
 	joinDemand atomic.Pointer[Demand]
 	reserved   reservations
@@ -47,11 +40,20 @@ type Controller struct {
 	estimator estimator
 }
 
+// snapshot is the immutable result of a Tick.
+type snapshot struct {
+	Measurements
+	decision                    Decision
+	evidence                    evidence
+	isOverbooked, isConstrained bool
+}
+
 // NewController returns a controller that has measured nothing.
 func NewController(limits Limits) *Controller {
 	c := &Controller{}
 	c.SetLimits(limits)
-	c.capacity.Store(&capacity{workRate: math.Inf(1), joinWorkRate: math.Inf(1), linkRate: math.Inf(1)})
+	budget := Budget{Cores: 1, Costs: initialCosts, LinkRate: math.Inf(1)}
+	c.latest.Store(&snapshot{Measurements: Measurements{Budget: budget, JoinBudget: budget}})
 	return c
 }
 
@@ -62,14 +64,39 @@ func (c *Controller) SetLimits(limits Limits) {
 	}
 }
 
+// getMeasurements returns those of the latest Tick with the present limits and load.
+func (c *Controller) getMeasurements() Measurements {
+	m := c.latest.Load().Measurements
+	m.Limits, m.Load, m.JoinDemand = *c.limits.Load(), c.reserved.load(), *c.joinDemand.Load()
+	return m
+}
+
+// GetStatus returns the Status of the latest Decision, with the room that the present load leaves.
+func (c *Controller) GetStatus() Status {
+	m, decided := c.getMeasurements(), &c.latest.Load().decision
+	status := m.computeStatus(decided.IsLate)
+	status.IsSlow, status.LinkBitsPerSecond = decided.IsSlow, decided.LinkBitsPerSecond
+	return status
+}
+
+// IsLate returns Status.IsLate.
+func (c *Controller) IsLate() bool { return c.latest.Load().decision.IsLate }
+
+// GetRetryRate returns how many retries of refused joins a second the CPU can answer beside its sessions.
+func (c *Controller) GetRetryRate() float64 {
+	budget := &c.latest.Load().Budget
+	return max(retryShare*budget.Cores/budget.Costs.Connection, 1)
+}
+
 // SetFixedDemand reserves demand for clients that have no session, in place of the previous amount.
 func (c *Controller) SetFixedDemand(demand Demand) { c.reserved.fixed.store(demand) }
 
 // AdmitJoin reserves the claim of a new viewer, if it fits.
 func (c *Controller) AdmitJoin(claim Claim) bool {
-	fits := c.replaceIfFits(nil, claim, c.limits.Load().getJoinPriority())
+	m := c.getMeasurements()
+	fits := c.replaceIfFits(nil, claim, m.getJoinPriority())
 	// The refusal of a claim that is large beside the reservations describes its stream, and not the node.
-	if fits || minViewerCount*claim.Demand.ByteRate <= c.reserved.load().sumDemand().ByteRate {
+	if fits || minViewerCount*claim.Demand.ByteRate <= m.Load.sumDemand().ByteRate {
 		c.joinDemand.Store(&claim.Demand)
 	}
 	return fits
@@ -91,15 +118,17 @@ func (c *Controller) AdmitWatching(claim Claim) bool {
 // need only suffice for all sessions at that demand, because a node that becomes late steps its sessions down. So does MustStepDown under a configured rate.
 // It need not even do that for a session that wasMoved by this node, and would have been served had it stayed.
 func (c *Controller) AdmitLowest(claim Claim, wasMoved bool) bool {
-	limits, count := c.limits.Load(), float64(c.reserved.count.Load()+1)
-	if !limits.IsMeasured && limits.MaxBitsPerSecond == 0 || limits.IsMeasured && !wasMoved && c.capacity.Load().computeUtilization(Demand{count * claim.Demand.ByteRate, count * claim.Demand.RequestRate}) > switchShare {
+	m := c.getMeasurements()
+	limits := &m.Limits
+	exceedsBudget := !wasMoved && m.Budget.computeUtilization(claim.Demand.multiply(float64(m.Load.Count+1))) > switchShare
+	if limits.IsMeasured && exceedsBudget || !limits.IsMeasured && limits.MaxBitsPerSecond == 0 {
 		return false
 	}
 	reserved := c.reserved.replaceClaim(nil, &claim)
 	if limits.countRoom(reserved, claim.Demand, limits.getWatchingPriority()) >= 0 {
 		return true
 	}
-	reserved.watching.ByteRate -= float64(c.reserved.excessUnits.Load()) / unitsPerOne
+	reserved.Watching.ByteRate -= float64(c.reserved.excessUnits.Load()) / unitsPerOne
 	fits := limits.countRoom(reserved, claim.Demand, limits.getWatchingPriority()) >= 0
 	if fits {
 		c.hasLowestOverLimit.Store(true)
@@ -124,18 +153,19 @@ func (c *Controller) MustStepDown() bool {
 
 // AdmitSwitch replaces previous by the higher claim, if that fits. isStarting is true for a player that has not filled its buffer.
 func (c *Controller) AdmitSwitch(previous, claim Claim, isStarting bool) bool {
+	m := c.getMeasurements()
 	if isStarting {
-		priority := c.limits.Load().getSwitchPriority(shortBufferShare)
+		priority := m.getSwitchPriority(shortBufferShare)
 		priority.countsJoins = true // Their first segments compete with this player's second.
 		return c.replaceIfFits(&previous, claim, priority)
 	}
-	return c.replaceIfFits(&previous, claim, c.limits.Load().getSwitchPriority(switchShare))
+	return c.replaceIfFits(&previous, claim, m.getSwitchPriority(switchShare))
 }
 
 // AdmitStart replaces the claim of a join by that of its first rendition, if that fits. It fails
 // only if the node has found its limit since the join.
 func (c *Controller) AdmitStart(previous, claim Claim) bool {
-	return c.replaceIfFits(&previous, claim, c.limits.Load().getChangePriority(onTimeShare))
+	return c.replaceIfFits(&previous, claim, c.limits.Load().getChangePriority(startShare))
 }
 
 // UpdateClaim replaces previous by claim without a check.
@@ -153,50 +183,49 @@ func (c *Controller) replaceIfFits(previous *Claim, claim Claim, priority priori
 	return fits
 }
 
-// countRoom returns how many more sessions with demand fit beside reserved. It is negative if a limit is exceeded.
-func (c *Controller) countRoom(reserved totals, demand Demand, priority priority) float64 {
-	limits, capacity := c.limits.Load(), c.capacity.Load()
-	if priority.mayReclaim {
-		reserved.watching.ByteRate -= float64(c.reserved.reclaimableUnits.Load()) / unitsPerOne
-	}
-	room := limits.countRoom(reserved, demand, priority)
-	switch {
-	case !limits.IsMeasured || reserved.count < minViewerCount:
-		return room
-	case capacity.isLate:
-		room = min(room, -1)
-	}
-	counted := reserved.watching
-	if priority.countsJoins && capacity.hasHandshakeQueue {
-		counted = reserved.sumDemand() // They start seconds later, and the capacity is measured lower under their load.
-	} else if priority.countsJoins {
-		counted = reserved.sumExpectedDemand()
-	}
-	linkRate, workRate := capacity.linkRate, capacity.workRate
-	if priority.measuredShare <= switchShare { // A lower bound of the capacity refuses no viewer who has been admitted.
-		linkRate, workRate = min(linkRate, capacity.evidence.getRateLimit()), capacity.joinWorkRate
-	}
-	return min(room, (priority.measuredShare*linkRate-counted.ByteRate)/max(demand.ByteRate, 1),
-		(priority.measuredShare*workRate-counted.computeWork())/max(demand.computeWork(), 1))
+func (c *Controller) countRoom(reserved Load, demand Demand, priority priority) float64 {
+	m := c.getMeasurements()
+	return m.countRoom(reserved, demand, priority, c.IsLate())
+}
+
+// HasRoomForSmallerJoin reports whether the node is full for the demand of its latest join, but not for every demand.
+func (c *Controller) HasRoomForSmallerJoin() bool {
+	m := c.getMeasurements()
+	return c.GetStatus().IsFull && c.countRoom(m.Load, Demand{}, m.getJoinPriority()) >= 1
+}
+
+// HasRoomForSwitch reports whether a switch that adds increase to a session's demand would fit.
+func (c *Controller) HasRoomForSwitch(increase Demand) bool {
+	m := c.getMeasurements()
+	reserved := m.Load
+	reserved.Watching = reserved.Watching.add(increase)
+	return c.countRoom(reserved, increase, m.getSwitchPriority(switchShare)) >= 0
+}
+
+// IsReserveExceeded reports whether the sessions need more than arriving viewers may fill, so that those with a
+// Claim.ReclaimableRate must step down.
+func (c *Controller) IsReserveExceeded() bool {
+	priority := c.limits.Load().getWatchingPriority()
+	priority.countFactor, priority.mayReclaim = math.Inf(1), false
+	return c.countRoom(c.reserved.load(), Demand{}, priority) < 0
 }
 
 // HasRoomForParts reports whether a new viewer may have demand, that of a viewer of parts. The end of the capacity
 // is kept for viewers of whole segments, who cost half as much CPU, and whose buffers outlast a wait for the link.
 func (c *Controller) HasRoomForParts(demand Demand) bool {
-	limits, reserved, capacity := c.limits.Load(), c.reserved.load(), c.capacity.Load()
-	priority, expected := limits.getJoinPriority(), reserved.sumExpectedDemand()
+	m := c.getMeasurements()
+	priority, expected := m.getJoinPriority(), m.Load.sumExpectedDemand()
 	// A configured limit may end the joins before they need the rest.
-	remainingCount := min(max(limits.countRoom(reserved, demand, priority), 1), MaxHeadroom)
-	final := expected.add(Demand{remainingCount * demand.ByteRate, remainingCount * demand.RequestRate})
-	hasRoom := capacity.computeUtilization(expected.add(demand)) <= shortBufferShare || capacity.computeUtilization(final) <= priority.measuredShare
-	return hasRoom || !limits.IsMeasured || reserved.count < minViewerCount
+	final := expected.add(demand.multiply(min(max(m.Limits.countRoom(m.Load, demand, priority), 1), MaxHeadroom)))
+	hasRoom := m.Budget.computeUtilization(expected.add(demand)) <= shortBufferShare || m.Budget.computeUtilization(final) <= priority.measuredShare
+	return hasRoom || !m.Limits.IsMeasured || m.Load.Count < minViewerCount
 }
 
 // IsConstrained reports whether more than half of a measured capacity or of the bandwidth limit is reserved.
-func (c *Controller) IsConstrained() bool { return c.capacity.Load().isConstrained }
+func (c *Controller) IsConstrained() bool { return c.latest.Load().isConstrained }
 
 // IsOverbooked reports whether, at the latest Tick, the first renditions of the admitted joins were not all expected to fit.
-func (c *Controller) IsOverbooked() bool { return c.capacity.Load().isOverbooked }
+func (c *Controller) IsOverbooked() bool { return c.latest.Load().isOverbooked }
 
 // HasOtherEdges reports whether the node's viewers can use another edge.
 func (c *Controller) HasOtherEdges() bool { return c.limits.Load().ReserveRatio > 0 }

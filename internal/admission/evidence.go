@@ -8,8 +8,6 @@ import (
 // A capacity is measured only after the audience has used it, and never behind a proxy, so a surge could exceed it first.
 // A join therefore also needs evidence of room: a rate that viewers have provably received, or few unconfirmed joins before it.
 const (
-	// MaxJoinHoldDuration is how long a join waits for evidence of room. Players give up after as little as 1.5 s.
-	MaxJoinHoldDuration = 900 * time.Millisecond
 	// assumedRate is the bytes a second that a node admits without evidence.
 	assumedRate = 25e6 / 8
 	// Beyond the proven rate, unconfirmed joins may add nearbyGrowthRatio of the demand. They may add distantGrowthRatio
@@ -71,21 +69,22 @@ func (c *Controller) AddUnconfirmedRate(byteRate int64) { c.unconfirmedRate.Add(
 // LacksEvidence reports whether a join with claim fits in the known limits, but must wait for evidence of room.
 // measuredRate is the part of its byte rate that the encoder produces at present, and thus the only part that viewers can prove.
 func (c *Controller) LacksEvidence(claim Claim, measuredRate float64, heldDuration time.Duration) bool {
-	limits, reserved, evidence := c.limits.Load(), c.reserved.load(), &c.capacity.Load().evidence
-	reserved.count, reserved.joining = reserved.count+1, reserved.joining.add(claim.Demand)
-	isSmall := reserved.count <= 2 || reserved.count <= minViewerCount && heldDuration >= smallAudienceHoldDuration
-	if !limits.needsEvidence() || isSmall || c.countRoom(reserved, claim.Demand, limits.getJoinPriority()) < 0 {
+	m, evidence := c.getMeasurements(), &c.latest.Load().evidence
+	limits, reserved := &m.Limits, m.Load
+	reserved.Count, reserved.Joining = reserved.Count+1, reserved.Joining.add(claim.Demand)
+	isSmall := reserved.Count <= 2 || reserved.Count <= minViewerCount && heldDuration >= smallAudienceHoldDuration
+	if !limits.needsEvidence() || isSmall || c.countRoom(reserved, claim.Demand, m.getJoinPriority()) < 0 {
 		return false
 	}
 	scale, unconfirmedRate := measuredRate/max(claim.Demand.ByteRate, 1), float64(c.unconfirmedRate.Load())
 	totalRate := scale * reserved.sumDemand().ByteRate
 	isProven, confirmedRate := totalRate <= joinShare*evidence.provenRate, max(totalRate-unconfirmedRate, 0)
 	if evidence.isDistant {
-		return !isProven && heldDuration < MaxJoinHoldDuration && unconfirmedRate > distantGrowthRatio*(confirmedRate+3*assumedRate)
+		return !isProven && heldDuration < MaxJoinDelay && unconfirmedRate > distantGrowthRatio*(confirmedRate+3*assumedRate)
 	}
 	// A proxy serves a player that fills its buffer like any other, so such a player counts twice.
 	isProven = isProven && totalRate+unconfirmedRate <= evidence.provenRate
-	isProbed := reserved.count <= minProbedViewerCount || evidence.probed.allowsDemand(scale*reserved.sumExpectedDemand().ByteRate)
+	isProbed := reserved.Count <= minProbedViewerCount || evidence.probed.allowsDemand(scale*reserved.sumExpectedDemand().ByteRate)
 	return !isProven && totalRate > assumedRate && (unconfirmedRate > nearbyGrowthRatio*confirmedRate || !isProbed)
 }
 

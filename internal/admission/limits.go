@@ -1,16 +1,19 @@
 package admission
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 const (
-	// Joins may fill joinShare of the measured capacity, and viewers from other edges watchingShare. Switches may fill
-	// switchShare, to which step-downs also reduce the load. The rest is slack: a shared CPU's speed varies by a fifth
-	// within seconds, and viewers must catch up after an interruption. What needs more slack still, because the
-	// player's buffer is short, may fill shortBufferShare: a join for parts, and a switch during the startup.
-	shortBufferShare, joinShare, switchShare, watchingShare = 0.68, 0.73, 0.8, 0.9
-
 	// minReserveRatio is the least reserve above a configured limit. It holds sessions that return after a pause.
 	minReserveRatio = 0.25
+	// reconnectionTime is the buffer within which the viewers of a failed edge must have made their handshakes.
+	reconnectionTime = 3 * time.Second
+	// Sessions may fill sessionShare of Limits.MaxSessions. The rest is for connections without one.
+	sessionShare = 0.97
+	// A handshake that has waited handshakeQueueDelay shows that clients connect faster than the CPU can answer.
+	handshakeQueueDelay = 250 * time.Millisecond
 )
 
 // Limits are the configured inputs of a Controller.
@@ -20,6 +23,9 @@ type Limits struct {
 	MaxBitsPerSecond int64
 	// InterfaceBitsPerSecond is the speed that the network adapters report. Zero is unknown.
 	InterfaceBitsPerSecond int64
+	// CPUQuota is the cores that the process's control group allows. MaxSessions is what its open files and its memory allow. Zero is no limit.
+	CPUQuota    float64
+	MaxSessions int
 	// IsMeasured makes the measured capacities limit the reservations.
 	IsMeasured bool
 	// ReserveRatio is the audience that the node must be able to take over from failed edges, as a
@@ -37,13 +43,21 @@ type priority struct {
 	mayReclaim bool
 }
 
-func (l *Limits) getJoinPriority() priority {
-	return priority{1, 1, l.excludeReserve(joinShare), true, false}
+func (m *Measurements) getJoinPriority() priority {
+	return priority{1, 1, m.excludeReserve(joinShare), true, false}
 }
 
-// excludeReserve lowers measuredShare, if necessary, so that the viewers of a failed edge fit above it.
-func (l *Limits) excludeReserve(measuredShare float64) float64 {
-	return min(measuredShare, watchingShare/(1+l.ReserveRatio))
+// excludeReserve lowers measuredShare, if necessary, so that the viewers of a failed edge fit above it, and so that the CPU can
+// also make their handshakes within reconnectionTime, during which half of them play on average.
+func (m *Measurements) excludeReserve(measuredShare float64) float64 {
+	ratio, demand, budget := m.Limits.ReserveRatio, m.computeMeanDemand(), &m.Budget
+	if ratio == 0 || demand.ByteRate == 0 {
+		return min(measuredShare, watchingShare/(1+ratio))
+	}
+	viewerCores := budget.Costs.computeCores(demand)
+	cpuShare := viewerCores / budget.Cores / budget.computeUtilization(demand) // It is below 1 if the link is the limit.
+	handshakeRatio := budget.Costs.Connection / reconnectionTime.Seconds() / viewerCores
+	return min(measuredShare, watchingShare/(1+ratio), 1/(cpuShare*(1+ratio/2+ratio*handshakeRatio)))
 }
 
 // computeReserveFactor returns the multiple of its own audience for which the node keeps room under a configured limit.
@@ -63,17 +77,46 @@ func (l *Limits) getChangePriority(measuredShare float64) priority {
 }
 
 // getSwitchPriority is for a switch to a higher rendition, which must leave the reserve free.
-func (l *Limits) getSwitchPriority(measuredShare float64) priority {
-	priority := l.getChangePriority(l.excludeReserve(measuredShare))
-	priority.rateFactor /= l.computeReserveFactor()
+func (m *Measurements) getSwitchPriority(measuredShare float64) priority {
+	priority := m.Limits.getChangePriority(m.excludeReserve(measuredShare))
+	priority.rateFactor /= m.Limits.computeReserveFactor()
 	return priority
 }
 
+// countRoom returns how many more sessions with demand fit beside reserved. It is negative if a limit is exceeded.
+func (m *Measurements) countRoom(reserved Load, demand Demand, priority priority, isLate bool) float64 {
+	if priority.mayReclaim {
+		reserved.Watching.ByteRate -= reserved.ReclaimableRate
+	}
+	room := m.Limits.countRoom(reserved, demand, priority)
+	if !m.Limits.IsMeasured || reserved.Count < minViewerCount {
+		return room
+	} else if isLate {
+		room = min(room, -1)
+	}
+	if maxCount := sessionShare * float64(m.Limits.MaxSessions); maxCount > 0 && !math.IsInf(priority.countFactor, 1) {
+		if priority.countsJoins {
+			maxCount /= 1 + m.Limits.ReserveRatio
+		}
+		room = min(room, maxCount-float64(reserved.Count))
+	}
+	counted, budget := reserved.Watching, &m.Budget
+	if priority.countsJoins && m.HandshakeDelay > handshakeQueueDelay {
+		counted = reserved.sumDemand() // They start seconds later, and the costs are measured higher under their load.
+	} else if priority.countsJoins {
+		counted = reserved.sumExpectedDemand()
+	}
+	if priority.measuredShare <= switchShare { // A lower bound of the budget refuses no viewer who has been admitted.
+		budget = &m.JoinBudget
+	}
+	return min(room, budget.countFitting(priority.measuredShare, counted, budget.Costs.computeCores(demand), demand.ByteRate))
+}
+
 // countRoom returns how many more sessions with demand the configured limits allow beside reserved.
-func (l *Limits) countRoom(reserved totals, demand Demand, priority priority) float64 {
+func (l *Limits) countRoom(reserved Load, demand Demand, priority priority) float64 {
 	room := (convertBitRate(l.MaxBitsPerSecond)*priority.rateFactor - reserved.sumDemand().ByteRate) / max(demand.ByteRate, 1)
 	if l.MaxViewers > 0 {
-		room = min(room, math.Ceil(float64(l.MaxViewers)*priority.countFactor)-float64(reserved.count))
+		room = min(room, math.Ceil(float64(l.MaxViewers)*priority.countFactor)-float64(reserved.Count))
 	}
 	return room
 }

@@ -35,13 +35,13 @@ type linkMeter struct {
 }
 
 // addSample takes the increase of the transport's totals during a tick of length elapsed.
-func (m *linkMeter) addSample(increase Usage, audience Audience, reserved totals, elapsed time.Duration) {
-	hasQueue := m.detectQueue(increase, m.usual.getRate(), reserved.count, elapsed)
+func (m *linkMeter) addSample(increase Usage, audience Audience, reserved Load, elapsed time.Duration) {
+	hasQueue := m.detectQueue(increase, m.usual.getRate(), reserved.Count, elapsed)
 	hasWaiters := increase.HasLinkWaiters && m.gain > 0 // A wait for computeSurgeRate measures nothing.
 	isFull := hasQueue || hasWaiters || audience.IsSlowed
 	byteCount, expectedCount := float64(increase.BytesAcknowledged), m.usual.getRate()*elapsed.Seconds()
 	isNearlyFull := byteCount > switchShare*expectedCount
-	m.proxy.recordAudience(byteCount, audience, reserved.count, elapsed)
+	m.proxy.recordAudience(byteCount, audience, reserved.Count, elapsed)
 	// After a sudden loss of capacity, TCP waits for its timeouts. The queue is then empty, and the sockets fill up.
 	if m.shortfallDuration += elapsed; !isFull || byteCount > expectedCount/2 {
 		m.shortfallDuration = 0
@@ -53,7 +53,7 @@ func (m *linkMeter) addSample(increase Usage, audience Audience, reserved totals
 	sustainedCount := min(byteCount, (byteCount+m.previousRate*elapsed.Seconds())/2)
 	switch {
 	case isFull && m.wasFull && !hasQueue && !hasWaiters:
-		m.proxy.extendBacklog(&m.resourceMeter, audience.ReceivedShare*reserved.watching.ByteRate, elapsed)
+		m.proxy.extendBacklog(&m.resourceMeter, audience.ReceivedShare*reserved.Watching.ByteRate, elapsed)
 	case isFull && m.wasFull:
 		sampleCount := byteCount
 		if !hasQueue && m.shortfallDuration < lateBacklogAge/2 && m.usual.busySeconds > 0 { // Only the send rate has held the link back.
@@ -67,7 +67,7 @@ func (m *linkMeter) addSample(increase Usage, audience Audience, reserved totals
 		// The queue may have formed late in the tick, so any later sample outweighs this one.
 		m.usual.addSample(byteCount/provisionalDivisor, elapsed/provisionalDivisor, elapsed, averagingTime)
 	case m.proxy.isInferred && !audience.IsDistant && !hasQueue:
-		m.proxy.raiseCapacity(&m.resourceMeter, audience, reserved.watching.ByteRate, elapsed)
+		m.proxy.raiseCapacity(&m.resourceMeter, audience, reserved.Watching.ByteRate, elapsed)
 		m.endBacklog()
 	case m.gain == 0 && !hasQueue && sustainedCount > switchShare*expectedCount: // A link that is so full would have a queue.
 		// The old measurement ages between bursts too. It may be that of a partition.

@@ -49,9 +49,9 @@ func (p *proxyLimit) raiseCapacity(link *resourceMeter, audience Audience, reser
 
 // computeSurgeRate returns the capacity that a configured bandwidth implies, in bytes a second, while most of the audience behind
 // a proxy is new, and otherwise 0. The proxy would share its rate equally, so first segments would delay the second ones of playing viewers.
-func (p *proxyLimit) computeSurgeRate(limits *Limits, audience Audience, reserved totals) int64 {
-	if limits.MaxBitsPerSecond == 0 || audience.IsDistant || float64(reserved.count) <= 2*p.meanSessionCount {
+func (p *proxyLimit) computeSurgeRate(limits *Limits, audience Audience, reserved Load) int64 {
+	if limits.MaxBitsPerSecond == 0 || audience.IsDistant || float64(reserved.Count) <= 2*p.meanSessionCount {
 		return 0
 	}
-	return int64(max(convertBitRate(limits.MaxBitsPerSecond), reserved.watching.ByteRate) / joinShare)
+	return int64(max(convertBitRate(limits.MaxBitsPerSecond), reserved.Watching.ByteRate) / joinShare)
 }

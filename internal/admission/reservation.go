@@ -5,10 +5,6 @@ import (
 	"sync/atomic"
 )
 
-// requestCostBytes is the number of bytes whose sending costs as much CPU as one request. Its error matters only until
-// the mix of bytes and requests has been measured. Too high a value would overfill an edge under a still picture.
-const requestCostBytes = 32 << 10
-
 // Demand is what one viewer needs each second.
 type Demand struct {
 	ByteRate, RequestRate float64
@@ -18,12 +14,16 @@ func (d Demand) add(other Demand) Demand {
 	return Demand{d.ByteRate + other.ByteRate, d.RequestRate + other.RequestRate}
 }
 
+func (d Demand) multiply(factor float64) Demand {
+	return Demand{factor * d.ByteRate, factor * d.RequestRate}
+}
+
 // Subtract returns d less other.
 func (d Demand) Subtract(other Demand) Demand {
 	return Demand{d.ByteRate - other.ByteRate, d.RequestRate - other.RequestRate}
 }
 
-// computeWork returns the CPU's work for d, in bytes.
+// computeWork returns the CPU's work for d in bytes, a unit that does not depend on the node.
 func (d Demand) computeWork() float64 { return d.ByteRate + requestCostBytes*d.RequestRate }
 
 // Claim is one session's share of a node's capacity.
@@ -37,32 +37,39 @@ type Claim struct {
 	ExcessRate float64
 }
 
-// totals is the sum of the claims. watching includes the fixed demand.
-type totals struct {
-	count             int
-	joining, watching Demand
+// meanJoinShare of the highest rendition's rate is what a join is expected to choose.
+const meanJoinShare = 0.6
+
+// Load is the sum of the claims. Watching includes the demand of clients without a reservation.
+type Load struct {
+	Count             int
+	Joining, Watching Demand
+	// ReclaimableRate sums Claim.ReclaimableRate.
+	ReclaimableRate float64
 }
 
-func (t totals) sumDemand() Demand { return t.joining.add(t.watching) }
+func (l Load) sumDemand() Demand { return l.Joining.add(l.Watching) }
 
 // sumExpectedDemand is the likely sum once the joins have chosen their renditions.
-func (t totals) sumExpectedDemand() Demand {
-	return t.watching.add(Demand{meanJoinShare * t.joining.ByteRate, t.joining.RequestRate})
+func (l Load) sumExpectedDemand() Demand {
+	return l.Watching.add(Demand{meanJoinShare * l.Joining.ByteRate, l.Joining.RequestRate})
 }
 
 // isSurging reports whether the joins of the latest round trip add a tenth to the demand.
-func (t totals) isSurging() bool { return 10*t.joining.ByteRate > t.watching.ByteRate }
+func (l Load) isSurging() bool { return 10*l.Joining.ByteRate > l.Watching.ByteRate }
 
 // reservations holds the totals for concurrent use.
 type reservations struct {
-	count                    atomic.Int64
-	joining, watching, fixed atomicDemand
+	count             atomic.Int64
+	joining, watching atomicDemand
+	// fixed is the argument of SetFixedDemand, and redirected holds Audience.RedirectRate.
+	fixed, redirected atomicDemand
 	// reclaimableUnits sums Claim.ReclaimableRate, and excessUnits Claim.ExcessRate.
 	reclaimableUnits, excessUnits atomic.Int64
 }
 
-// replaceClaim removes previous and adds claim, either of which may be nil, and returns totals that include the change.
-func (r *reservations) replaceClaim(previous, claim *Claim) totals {
+// replaceClaim removes previous and adds claim, either of which may be nil, and returns a Load that includes the change.
+func (r *reservations) replaceClaim(previous, claim *Claim) Load {
 	var countChange int64
 	var joining, watching demandUnits
 	addClaim := func(changed *Claim, sign int64) {
@@ -84,11 +91,15 @@ func (r *reservations) replaceClaim(previous, claim *Claim) totals {
 	}
 	addClaim(previous, -1)
 	addClaim(claim, 1)
-	return totals{int(r.count.Add(countChange)), r.joining.add(joining), r.watching.add(watching).add(r.fixed.load())}
+	return r.buildLoad(r.count.Add(countChange), r.joining.add(joining), r.watching.add(watching))
 }
 
-func (r *reservations) load() totals {
-	return totals{int(r.count.Load()), r.joining.load(), r.watching.load().add(r.fixed.load())}
+func (r *reservations) load() Load {
+	return r.buildLoad(r.count.Load(), r.joining.load(), r.watching.load())
+}
+
+func (r *reservations) buildLoad(count int64, joining, watching Demand) Load {
+	return Load{int(count), joining, watching.add(r.fixed.load()).add(r.redirected.load()), float64(r.reclaimableUnits.Load()) / unitsPerOne}
 }
 
 // unitsPerOne is the resolution of the totals. They are integers, so that a removal cancels its addition exactly.

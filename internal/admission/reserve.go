@@ -16,32 +16,26 @@ func (r Resources) CountFitting(demand Resources) float64 {
 
 // GetReserve returns what viewers from other edges may use beyond the join limit. A resource without a known limit is infinite.
 func (c *Controller) GetReserve() Resources {
-	limits, measured := c.limits.Load(), c.capacity.Load()
-	if !limits.IsMeasured || c.reserved.count.Load() < minViewerCount {
-		measured = &capacity{linkRate: math.Inf(1), workRate: math.Inf(1)}
+	m := c.getMeasurements()
+	limits, demand, linkRate, workRate := &m.Limits, m.computeMeanDemand(), math.Inf(1), math.Inf(1)
+	if limits.IsMeasured && m.Load.Count >= minViewerCount && demand.computeWork() > 0 {
+		linkRate, workRate = m.Budget.LinkRate, m.Budget.Cores*demand.computeWork()/m.Budget.Costs.computeCores(demand)
 	}
-	join, watching := limits.getJoinPriority(), limits.getWatchingPriority()
-	reserve := Resources{math.Inf(1), math.Inf(1), measuredReserveRatio * (watching.measuredShare - join.measuredShare) * measured.workRate}
+	join, watching := m.getJoinPriority(), limits.getWatchingPriority()
+	reserve := Resources{math.Inf(1), math.Inf(1), measuredReserveRatio * (watching.measuredShare - join.measuredShare) * workRate}
 	if limits.MaxViewers > 0 {
 		reserve.ViewerCount = math.Ceil(float64(limits.MaxViewers) * (watching.countFactor - join.countFactor))
 	}
 	configuredRate := convertBitRate(limits.MaxBitsPerSecond)
-	if joinLimit := min(join.rateFactor*configuredRate, join.measuredShare*measured.linkRate); !math.IsInf(joinLimit, 1) {
-		reserve.ByteRate = min(watching.rateFactor*configuredRate-joinLimit, measuredReserveRatio*(watching.measuredShare*measured.linkRate-joinLimit))
+	if joinLimit := min(join.rateFactor*configuredRate, join.measuredShare*linkRate); !math.IsInf(joinLimit, 1) {
+		reserve.ByteRate = min(watching.rateFactor*configuredRate-joinLimit, measuredReserveRatio*(watching.measuredShare*linkRate-joinLimit))
 	}
 	return reserve
 }
 
 // GetViewerDemand returns the Resources of one viewer, by which Status counts its room.
 func (c *Controller) GetViewerDemand() Resources {
-	demand := c.computeMeanDemand(c.reserved.load())
+	m := c.getMeasurements()
+	demand := m.computeMeanDemand()
 	return Resources{1, demand.ByteRate, demand.computeWork()}
-}
-
-// computeMeanDemand returns the demand of a join if the viewers are too few.
-func (c *Controller) computeMeanDemand(reserved totals) Demand {
-	if demand, count := reserved.sumDemand(), float64(reserved.count); count >= minViewerCount {
-		return Demand{demand.ByteRate / count, demand.RequestRate / count}
-	}
-	return *c.joinDemand.Load()
 }

@@ -14,7 +14,7 @@ func TestJoinWaitsForEvidenceOfRoom(t *testing.T) {
 		sessions = append(sessions, f.join(""))
 	}
 	f.configure(func(s *Settings) { s.Limits.IsMeasured = true })
-	refusal := f.start(joinPath, transport.Request{}).finishAfter(admission.MaxJoinHoldDuration, 503)
+	refusal := f.start(joinPath, transport.Request{}).finishAfter(admission.MaxJoinDelay, 503)
 	if requireHeader(t, refusal, "Segrelay-Reason", "full"); refusal.HeaderValue("Retry-After") == "" {
 		t.Error("expected Retry-After")
 	}

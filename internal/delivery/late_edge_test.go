@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -12,7 +13,8 @@ import (
 // busyFixture is an edge with 100 viewers of the high rendition, whose CPU the test controls.
 type busyFixture struct {
 	*fixture
-	usage admission.Usage
+	usage     admission.Usage
+	startedAt time.Time
 	// playlistPaths has the oldest session first.
 	playlistPaths []string
 }
@@ -26,6 +28,7 @@ func newBusyFixture(t *testing.T) *busyFixture {
 	}
 	f.configure(func(s *Settings) { s.Limits = admission.Limits{IsMeasured: true, ReserveRatio: 0.1} })
 	f.handler.Tick(f.now, f.usage)
+	f.startedAt = f.now
 	return f
 }
 
@@ -40,6 +43,19 @@ func (f *busyFixture) runBacklog(tickCount int, tickInterval time.Duration, dema
 	}
 }
 
+// playOnTime runs 4 s in which the CPU needs half of each second for the viewers.
+func (f *busyFixture) playOnTime() {
+	for range 4 {
+		for _, path := range f.playlistPaths {
+			f.get(f.getSegmentPath(strings.TrimSuffix(path, "high/index.m3u8"), "high", 109), 200)
+		}
+		f.runBacklog(8, admission.TickInterval, 2)
+		for f.usage.BacklogAge = 0; f.now.Sub(f.startedAt)%time.Second != 0; f.handler.Tick(f.now, f.usage) {
+			f.now = f.now.Add(admission.TickInterval)
+		}
+	}
+}
+
 func TestOnlyASevereAndLastingShortageMakesAnEdgeLateEarly(t *testing.T) {
 	for name, test := range map[string]struct {
 		tickCount   int
@@ -47,6 +63,7 @@ func TestOnlyASevereAndLastingShortageMakesAnEdgeLateEarly(t *testing.T) {
 		isLate      bool
 	}{"severe": {8, 0.3, true}, "mild": {8, 0.6, false}, "pause": {1, 0, false}} {
 		f := newBusyFixture(t)
+		f.playOnTime()
 		f.runBacklog(test.tickCount, 500*time.Millisecond/time.Duration(test.tickCount), test.demandShare)
 		if load := f.handler.route.GetLoad(); f.handler.IsLate() != test.isLate || !load.IsSlow {
 			t.Errorf("%s: expected IsSlow and IsLate %t after 500 ms, got %+v and %t", name, test.isLate, load, f.handler.IsLate())
@@ -54,22 +71,21 @@ func TestOnlyASevereAndLastingShortageMakesAnEdgeLateEarly(t *testing.T) {
 	}
 }
 
-func TestEdgeStaysSlowAfterItWasLate(t *testing.T) {
+func TestEdgeThatHasRecoveredTakesArrivalsAgain(t *testing.T) {
 	f := newBusyFixture(t)
-	f.runBacklog(8, admission.TickInterval, 0.3)
-	f.usage.BacklogAge = 0
-	for _, expected := range []bool{true, false} {
-		for range 20 * time.Second / admission.TickInterval {
-			f.now = f.now.Add(admission.TickInterval)
-			f.handler.Tick(f.now, f.usage)
-		}
-		if load := f.handler.route.GetLoad(); load.IsSlow != expected || load.JoinRoom <= 0 {
-			t.Errorf("expected join room and IsSlow %t, got %+v", expected, load)
-		}
+	f.runBacklog(16, admission.TickInterval, 0.3)
+	if status := f.handler.GetStatus(f.now); !status.IsLate || status.ArrivalRate != 0 {
+		t.Errorf("expected a late edge that takes no arrival, got %+v", status)
+	}
+	for range 4 {
+		f.playOnTime()
+	}
+	if status := f.handler.GetStatus(f.now); status.IsSlow || status.JoinRoom <= 0 || status.ArrivalRate <= 0 {
+		t.Errorf("expected join room and an arrival rate after 16 s, got %+v", status)
 	}
 }
 
-func TestLateEdgeMovesItsNewestViewersAndThoseFarBehind(t *testing.T) {
+func TestLateEdgeMovesItsNewestViewersButNotThoseWhoAreOnlyBehind(t *testing.T) {
 	f := newBusyFixture(t)
 	if held := f.start(f.playlistPaths[0]+"?_HLS_msn=110", transport.Request{}).requireHeld(); !held.result.IsDeferrable {
 		t.Error("expected a held reload to be deferrable")
@@ -77,5 +93,5 @@ func TestLateEdgeMovesItsNewestViewersAndThoseFarBehind(t *testing.T) {
 	f.runBacklog(14, admission.TickInterval, 0.4)
 	f.get(f.playlistPaths[99]+"?_HLS_msn=109", 302)
 	f.get(f.playlistPaths[0]+"?_HLS_msn=109", 200)
-	f.get(f.playlistPaths[1]+"?_HLS_msn=108", 302)
+	f.get(f.playlistPaths[1]+"?_HLS_msn=108", 200)
 }

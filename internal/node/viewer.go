@@ -58,6 +58,7 @@ func (n *Node) startViewerRole(cluster *config.Cluster) (*viewerRole, error) {
 		Address: n.self.Listen, Logger: n.logger, Engine: transport.Engine(viewer.Transport),
 		CongestionControl: viewer.CongestionControl, MaxPacingRate: int(viewer.MaxPacingRate / 8),
 		MaxUnsentBytes: int(viewer.MaxUnsentBytes), MaxConnections: viewer.MaxConnections, IsLate: v.handler.IsLate, ApproveAbort: v.handler.ApproveAbort,
+		MaxHandshakeDelay: admission.MaxJoinDelay,
 	}
 	if certificate != nil {
 		options.TLS = &tls.Config{GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
@@ -103,6 +104,7 @@ func (v *viewerRole) updateAdmission(time.Time) {
 		BusyTime: stats.BusyTime - stats.SessionlessTime, BulkBytes: stats.BulkBytes, BulkTime: stats.BulkTime,
 		PathSamples: stats.PathSamples, LocalQueueSamples: stats.LocalQueueSamples, RemoteQueueSamples: stats.RemoteQueueSamples,
 		DelayedSamples: stats.DelayedSamples, DistantBytes: stats.DistantBytes, DistantByteSquares: stats.DistantByteSquares,
+		ConnectionCount: stats.NewConnections, ConnectionTime: stats.NewConnectionTime, CPUTime: stats.CPUTime,
 		WorkerCount: stats.WorkerCount, StartedWorkerCount: stats.StartedWorkerCount,
 		BacklogAge: stats.BacklogAge, HasLinkWaiters: stats.HasLinkWaiters, HandshakeDelay: stats.HandshakeDelay,
 	}
@@ -115,6 +117,9 @@ func (v *viewerRole) newTransportCollectors() []prometheus.Collector {
 			func() float64 { return float64(v.server.Stats().BytesSent) }),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "segrelay_viewer_slow_consumers_total", Help: "Responses that were aborted because the viewer read too slowly."},
 			func() float64 { return float64(v.server.Stats().SlowConsumers) }),
+		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "segrelay_viewer_closed_handshakes_total",
+			Help: "New connections that were closed because the CPU could not make their TLS handshakes in time."},
+			func() float64 { return float64(v.server.Stats().ClosedHandshakes) }),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "segrelay_viewer_bytes_retransmitted_total", Help: "Bytes that TCP sent to viewers again after a loss."},
 			func() float64 { return float64(v.server.Stats().BytesRetransmitted) }),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "segrelay_viewer_socket_bytes", Help: "Bytes in the viewers' sockets that are not yet acknowledged."},

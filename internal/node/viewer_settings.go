@@ -20,11 +20,12 @@ func loadViewerSettings(cluster *config.Cluster, self config.Node) (delivery.Set
 			return delivery.Settings{}, nil, fmt.Errorf("viewer.congestion_control: %w", err)
 		}
 	}
+	cpuQuota, maxSessions := readProcessLimits()
 	settings := delivery.Settings{
 		Self: describeEdge(self),
 		Limits: admission.Limits{
 			MaxViewers: viewer.MaxViewers, MaxBitsPerSecond: int64(viewer.MaxBandwidth), IsMeasured: viewer.MeasureSaturation,
-			InterfaceBitsPerSecond: readInterfaceSpeed(),
+			InterfaceBitsPerSecond: readInterfaceSpeed(), CPUQuota: cpuQuota, MaxSessions: maxSessions,
 		},
 		RecordsAddresses:     viewer.RecordAddresses,
 		SessionLifetime:      viewer.SessionLifetime,

@@ -23,7 +23,7 @@ type audienceSample struct {
 	// wasOnTime is true if no session was behind for a while, until recently.
 	wasOnTime bool
 
-	totalRate, playingRate, distantRate, behindRate, fastRate, slowedRate, unfetchableRate float64
+	totalRate, playingRate, distantRate, behindRate, fastRate, slowedRate, overdueRate float64
 	// untimedRate is that of admission.Audience.UntimedShare. measuredRate sums Media.MeasuredRate.
 	untimedRate, measuredRate float64
 	// receivedRate is the sum of the rates that they receive, and behindReceivedRate that of the ones that are falling behind.
@@ -46,6 +46,9 @@ func (a *audienceSample) addSession(session *Session, now time.Time) {
 	if a.totalRate += rate; t.openCount > 0 || now.Sub(t.progressedAt) <= 2*duration {
 		a.playingRate += rate
 	}
+	if t.openCount > 0 && now.Sub(t.requestedAt) > cmp.Or(t.requested.PartDuration, duration) {
+		a.overdueRate += rate
+	}
 	if t.isDistant() {
 		a.distantRate += rate
 	} else if !session.receipts.isSequential && !t.wasBehind && t.requested.PartDuration == 0 {
@@ -60,7 +63,6 @@ func (a *audienceSample) addSession(session *Session, now time.Time) {
 	lineRate := cmp.Or(t.peakRate, byteCount/max(now.Sub(t.requestedAt), timingError).Seconds())
 	mediaRate := byteCount / cmp.Or(t.requested.PartDuration, duration).Seconds()
 	receivedRate := min(lineRate, mediaRate)
-	a.unfetchableRate += rate * (1 - receivedRate/mediaRate)
 	measuredRate := t.getMeasuredRate(duration, now)
 	isMeasured := measuredRate > 0
 	if isMeasured {
@@ -94,6 +96,6 @@ func (a *audienceSample) getAudience() admission.Audience {
 		IsFallingBehind: a.behindRate > minBehindShare*a.totalRate,
 		IsSlowed:        a.slowedRate > a.computeMinSlowedShare()*a.fastRate && a.slowedCount >= minSlowedCount,
 		Downloads:       a.downloads.getDownloads(a.totalRate),
-		SlowReaderShare: a.unfetchableRate / max(a.totalRate, 1), ReceivedShare: a.receivedRate / max(a.totalRate, 1),
+		SlowReaderShare: a.overdueRate / max(a.totalRate, 1), ReceivedShare: a.receivedRate / max(a.totalRate, 1),
 	}
 }

@@ -7,11 +7,20 @@ import (
 	"github.com/segrelay/segrelay/internal/admission"
 )
 
-// ShouldMove reports whether the session should use another edge if one has room: the node is late, or has
-// found its limit between the session's join and its first request.
-func (s *Session) ShouldMove() bool {
-	return s.getAction() != admission.ActionNone || s.table.controller.IsOverbooked() && s.IsJoining()
+// GetMoveReason returns why the node's capacity requires the session to use another edge, if one can take it.
+func (s *Session) GetMoveReason() admission.MoveReason {
+	isSelected := s.getAction() != admission.ActionNone
+	switch {
+	case (isSelected || s.table.controller.IsOverbooked()) && s.IsJoining():
+		return admission.MoveFull
+	case isSelected:
+		return admission.MoveOverloaded
+	}
+	return admission.MoveNone
 }
+
+// ShouldMove reports whether GetMoveReason has a reason.
+func (s *Session) ShouldMove() bool { return s.GetMoveReason() != admission.MoveNone }
 
 // ReserveLowestRendition activates a session whose playlist no edge had room for, if it fits with its lowest
 // rendition once others step down too. It reports whether it did.
@@ -33,34 +42,28 @@ func (s *Session) mustStepDown() bool {
 
 func (s *Session) getAction() admission.Action { return admission.Action(s.action.Load()) }
 
-// markExcess selects the newest of sessions, which holds the oldest first, until they cover excess. It clears the other marks.
+// markExcess applies shedding to the newest sessions, and clears the marks of the previous Tick that it no longer needs.
 // Sessions with a fixed rendition follow all others.
-func markExcess(sessions []*Session, excess admission.Excess) {
-	markSessions(sessions, false, &excess)
-	markSessions(sessions, true, &excess)
-}
-
-func markSessions(sessions []*Session, hasFixedRendition bool, excess *admission.Excess) {
-	for _, session := range slices.Backward(sessions) {
-		session.mu.Lock()
-		if session.isActive && session.hasFixedRendition.Load() == hasFixedRendition {
-			session.action.Store(int32(excess.SelectAction(session.claim, session.reserved.MinDemand)))
+func (t *Table) markExcess(shedding admission.Shedding) {
+	var marked []*Session
+	t.markCount++
+	for _, hasFixedRendition := range [...]bool{false, true} {
+		for _, session := range slices.Backward(t.sessions.visited) {
+			if shedding.IsComplete() {
+				break
+			}
+			session.mu.Lock()
+			if session.isActive && session.hasFixedRendition.Load() == hasFixedRendition {
+				session.action.Store(int32(shedding.SelectAction(session.claim, session.reserved.MinDemand)))
+				session.markCount, marked = t.markCount, append(marked, session)
+			}
+			session.mu.Unlock()
 		}
-		session.mu.Unlock()
 	}
-}
-
-// expireMarks takes the sessions of a node that has been on time for age. The marked ones no longer step down, but still move
-// at their next reload. Otherwise the newest would stay in place of older ones that reloaded earlier. It reports whether any mark remains.
-func expireMarks(sessions []*Session, age time.Duration) (hasMarks bool) {
-	for _, session := range sessions {
-		session.mu.Lock()
-		action := admission.ActionNone
-		if session.getAction() != admission.ActionNone && age < session.reserved.Duration {
-			action, hasMarks = admission.ActionMove, true
+	for _, session := range t.marked {
+		if session.markCount != t.markCount {
+			session.action.Store(int32(admission.ActionNone))
 		}
-		session.action.Store(int32(action))
-		session.mu.Unlock()
 	}
-	return hasMarks
+	t.marked = marked
 }

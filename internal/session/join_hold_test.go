@@ -49,3 +49,18 @@ func TestIdleEdgeAdmitsNearbyClientsThatHaveAShortTimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestReservationEndsSoonAfterItsConnection(t *testing.T) {
+	d := newDriver(admission.Limits{})
+	left, reconnected := d.join(1e5), d.join(1e5)
+	for _, session := range []*Session{left, reconnected} {
+		d.play(session, 1e5)
+		session.HoldPlaylist(d.describeMedia(1e5), d.now.Add(3*time.Second), d.now)
+		session.ObserveDisconnection()
+	}
+	d.advance(time.Second)
+	d.reload(reconnected, 1e5)
+	if d.advance(time.Second); left.IsActive() || !reconnected.IsActive() {
+		t.Errorf("expected only the reconnected session after 2 s, got %+v", d.GetStatus())
+	}
+}

@@ -1,12 +1,10 @@
 package session
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/admission"
-	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 func TestEdgeFindsASlowedProxyBeforeViewersAreASegmentBehind(t *testing.T) {
@@ -29,10 +27,5 @@ func TestLateEdgeMovesNoMoreViewersThanNecessary(t *testing.T) {
 	e.runFor(10 * time.Second)
 	e.limitCPU(170)
 	e.runFor(10 * time.Second)
-	requirePromise(t, e, 0.55)
-	var violation error
-	if usedShare := e.computeUsedShare(); usedShare < minUsedShare {
-		violation = fmt.Errorf("expected a used share of at least %.2f, got %.2f", minUsedShare, usedShare)
-	}
-	testutil.ExpectFailure(t, "N167", violation)
+	requirePromise(t, e, minUsedShare)
 }

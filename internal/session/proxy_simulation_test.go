@@ -51,7 +51,7 @@ func TestOverloadOfASmallProxyStallsNoPlayerThatPolls(t *testing.T) {
 
 // With this seed, a burst of a few timed downloads overstates the proxy's rate.
 func TestOverstatedProbeOfASmallProxyStallsNobody(t *testing.T) {
-	expectOnlyStalls(t, fillSmallProxy(t, 13), "K17")
+	expectOnlyStalls(t, fillSmallProxy(t, 31), "K17")
 }
 
 func fillSmallProxy(t *testing.T, seed uint64) *simulatedEdge {

@@ -46,7 +46,7 @@ func (t *Table) ShouldHoldJoin(highest *Media, heldDuration time.Duration) bool 
 
 // ComputeJoinDelay returns when to examine a join again that has been held for heldDuration. It is not positive if the join must be refused.
 func ComputeJoinDelay(heldDuration time.Duration) time.Duration {
-	return min(admission.TickInterval, admission.MaxJoinHoldDuration-heldDuration)
+	return min(admission.TickInterval, admission.MaxJoinDelay-heldDuration)
 }
 
 // getTransferStart returns when the node began to send transferTimer.requested, or an earlier time.

@@ -36,8 +36,9 @@ type Session struct {
 
 	table         *Table
 	token, stream string
-	// action holds an admission.Action.
+	// action holds an admission.Action, which Tick last set at its markCount.
 	action            atomic.Int32
+	markCount         uint64
 	usesParts         atomic.Bool
 	hasFixedRendition atomic.Bool
 	isRemoved         atomic.Bool // no longer in the table
@@ -51,7 +52,9 @@ type Session struct {
 	// isStarting lasts from a join until the session has filled its buffer.
 	isArriving, isStarting  bool
 	startedAt, lastActiveAt time.Time
-	startMSN                uint64
+	// isDisconnected lasts from ObserveDisconnection until the next request.
+	isDisconnected bool
+	startMSN       uint64
 	// fetchableMSN is the newest listed entry of a variant that is no gap. A reload may be held until heldUntil.
 	fetchableMSN uint64
 	heldUntil    time.Time
@@ -82,6 +85,9 @@ func (s *Session) IsActive() bool {
 func (s *Session) Release(now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.hasMoved {
+		s.table.redirectCount.Add(1)
+	}
 	s.hasMoved, s.hasExpired, s.lastActiveAt = true, false, now
 	s.played.presentAt, s.played.isPinned = time.Time{}, false
 	if s.isActive {
@@ -89,12 +95,19 @@ func (s *Session) Release(now time.Time) {
 	}
 }
 
+// ObserveDisconnection implements transport.SessionState. A player that has closed a connection and requests nothing more has left.
+func (s *Session) ObserveDisconnection() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.isDisconnected, s.heldUntil = true, time.Time{}
+}
+
 // RequestPlaylist decides on a request for the media playlist whose newest segment is media. Call it once per request,
 // or again after it has refused the variant.
 func (s *Session) RequestPlaylist(media *Media, now time.Time) admission.Verdict {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	media = new(s.classifyMedia(media, now))
+	media, s.isDisconnected = new(s.classifyMedia(media, now)), false
 	s.extendPresence(media, now)
 	if !s.isActive && s.hasExpired && s.table.controller.GetStatus().SessionRoom > 0 {
 		s.lastActiveAt = now
@@ -128,7 +141,7 @@ func (s *Session) RequestPlaylist(media *Media, now time.Time) admission.Verdict
 func (s *Session) RecordPlaylist(media *Media, hasEnded bool, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.classifyMedia(media, now).IsVariant {
+	if s.isDisconnected = false; !s.classifyMedia(media, now).IsVariant {
 		return
 	}
 	if s.hasNothingToFetch() && now.Before(s.heldUntil) {
@@ -176,7 +189,7 @@ func (s *Session) RequestSegment(media *Media, byteCount int, roundTripTime time
 	if s.isRemoved.Load() {
 		return Schedule{RetryDelay: time.Millisecond} // The caller will find or adopt another session.
 	}
-	media = new(s.classifyMedia(media, now))
+	media, s.isDisconnected = new(s.classifyMedia(media, now)), false
 	isReserved := (s.isActive || !s.hasMoved && s.resume(media, now)) && s.selectRendition(media, now)
 	if !s.isActive {
 		s.reserved = *media
@@ -256,6 +269,9 @@ func (s *Session) applyTimeouts(now time.Time) {
 	timeout := s.getIdleTimeout()
 	if !s.claim.IsJoining && now.Sub(s.startedAt) > timeout {
 		s.isStarting = false // The viewer's own line is too slow to fill a buffer.
+	}
+	if s.isDisconnected {
+		timeout = 3 * max(s.reserved.Duration, s.reserved.targetDuration) / 2
 	}
 	if s.isWaitingForEncoder || s.transfers.openCount > 0 || s.lastActiveAt.Before(s.table.interruptedUntil) {
 		timeout *= waitingTimeoutFactor

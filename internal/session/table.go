@@ -35,9 +35,12 @@ type Table struct {
 	probe atomic.Pointer[burstProbe]
 	// probesPolls is burstProbe.timesPolls of the next one.
 	probesPolls bool
-	// hasExcess is true while sessions may have the marks of the Tick at excessAt.
-	hasExcess bool
-	excessAt  time.Time
+	// marked holds the sessions that the latest of markCount calls of markExcess has selected.
+	marked    []*Session
+	markCount uint64
+	// redirectCount counts the redirects of sessions that had already moved, since the latest Tick. redirectRate is their mean a second.
+	redirectCount atomic.Int64
+	redirectRate  float64
 }
 
 // NewTable returns a table whose sessions reserve their demand with controller.
@@ -128,12 +131,9 @@ func (t *Table) Tick(now time.Time, usage admission.Usage, observeDelay func(tim
 	if t.sharedRate = sample.computeSharedRate(); audience.IsFallingBehind && audience.IsSlowed {
 		t.interruptedUntil = now.Add(minIdleTimeout)
 	}
-	sendRate, excess := t.controller.Tick(now, usage, audience)
-	if excess.Exists() {
-		markExcess(t.sessions.visited, excess)
-		t.hasExcess, t.excessAt = true, now
-	} else if t.hasExcess {
-		t.hasExcess = expireMarks(t.sessions.visited, now.Sub(t.excessAt))
-	}
+	t.redirectRate += float64(t.redirectCount.Swap(0)) - t.redirectRate*admission.TickInterval.Seconds()
+	audience.RedirectRate = t.redirectRate
+	sendRate, shedding := t.controller.Tick(now, usage, audience)
+	t.markExcess(shedding)
 	return sendRate
 }

@@ -62,8 +62,8 @@ type Result struct {
 	Close bool
 	// HasSession marks the connection as that of an admitted viewer. It is then served first. See also Stats.SessionlessTime.
 	HasSession bool
-	// SessionState, if not nil, lists the memory that the connection's next requests will read. It must be comparable.
-	SessionState prefetch.Lister
+	// SessionState, if not nil, belongs to the connection until a later result replaces it. It must be comparable.
+	SessionState SessionState
 	// DueAt is when the viewer's buffer empties unless it has received Response. Responses with
 	// HasSession are sent in order of slack: DueAt, less the time that the connection's path needs. The
 	// zero value is due at once, which suits playlists and other small responses.
@@ -90,6 +90,14 @@ type Result struct {
 	// IsDeferrable lets the call after the wait follow the bodies that are already due, for under a second. It is for a playlist,
 	// which obliges the node to send the segment that it lists. Until then, the viewer can still be redirected.
 	IsDeferrable bool
+}
+
+// SessionState is the handler's state of a connection's viewer. Only EngineEpoll uses it.
+type SessionState interface {
+	// Lister lists the memory that the connection's next requests will read.
+	prefetch.Lister
+	// ObserveDisconnection is called if the peer closes or resets the connection before the server does. It must not block.
+	ObserveDisconnection()
 }
 
 // Handler answers requests.

@@ -51,6 +51,9 @@ type Options struct {
 	MaxConnections int
 	// HeaderTimeout bounds the TLS handshake and the receipt of a request header. Default 10 s.
 	HeaderTimeout time.Duration
+	// MaxHandshakeDelay bounds the wait of a TLS handshake for the CPU, after which EngineEpoll closes the connection.
+	// HeaderTimeout applies instead while new connections belong to viewers from other edges. Default 30 s.
+	MaxHandshakeDelay time.Duration
 	// IdleTimeout closes a connection that has no request in progress. Default 60 s.
 	IdleTimeout time.Duration
 	// WriteTimeout, plus one second for each 16 KiB of the body, bounds the sending of a response.
@@ -107,6 +110,7 @@ func (o *Options) ApplyDefaults() error {
 		}
 	}
 	o.HeaderTimeout = cmp.Or(o.HeaderTimeout, 10*time.Second)
+	o.MaxHandshakeDelay = cmp.Or(o.MaxHandshakeDelay, 30*time.Second)
 	o.IdleTimeout = cmp.Or(o.IdleTimeout, 60*time.Second)
 	o.WriteTimeout = cmp.Or(o.WriteTimeout, 10*time.Second)
 	o.MaxUnsentBytes = cmp.Or(o.MaxUnsentBytes, 128<<10)

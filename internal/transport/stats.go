@@ -3,6 +3,7 @@ package transport
 import (
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -53,6 +54,13 @@ type Stats struct {
 	SlowConsumers int64
 	// EvictedConnections counts the connections that were closed because of MaxConnections.
 	EvictedConnections int64
+	// ClosedHandshakes counts those that were closed because of MaxHandshakeDelay.
+	ClosedHandshakes int64
+	// NewConnections took NewConnectionTime of SessionlessTime, for their handshakes and first requests. The portable engine reports 0.
+	NewConnections    int64
+	NewConnectionTime time.Duration
+	// CPUTime is that of the whole process.
+	CPUTime time.Duration
 
 	// BusyTime is the time for which the workers had work. Its increase, divided by WorkerCount
 	// and the elapsed time, is the utilization. The portable engine reports the process's CPU
@@ -74,27 +82,30 @@ type Stats struct {
 
 // Counters holds an engine's live values of Stats.
 type Counters struct {
-	Connections         atomic.Int64
-	WaitingRequests     atomic.Int64
-	ResponsesInFlight   atomic.Int64
-	UnsentBytes         atomic.Int64
-	Responses           atomic.Int64
-	SessionResponses    atomic.Int64
-	BulkNanoseconds     atomic.Int64
-	BulkBytes           atomic.Int64
-	PathSamples         atomic.Int64
-	LocalQueueSamples   atomic.Int64
-	RemoteQueueSamples  atomic.Int64
-	DelayedSamples      atomic.Int64
-	DistantBytes        atomic.Int64
-	DistantByteSquares  atomic.Int64
-	BytesSent           atomic.Int64
-	BytesAcknowledged   atomic.Int64
-	BytesRetransmitted  atomic.Int64
-	UnacknowledgedBytes atomic.Int64
-	SlowConsumers       atomic.Int64
-	EvictedConnections  atomic.Int64
-	iterationCounts     [len(IterationBounds) + 1]atomic.Int64
+	Connections              atomic.Int64
+	WaitingRequests          atomic.Int64
+	ResponsesInFlight        atomic.Int64
+	UnsentBytes              atomic.Int64
+	Responses                atomic.Int64
+	SessionResponses         atomic.Int64
+	BulkNanoseconds          atomic.Int64
+	BulkBytes                atomic.Int64
+	PathSamples              atomic.Int64
+	LocalQueueSamples        atomic.Int64
+	RemoteQueueSamples       atomic.Int64
+	DelayedSamples           atomic.Int64
+	DistantBytes             atomic.Int64
+	DistantByteSquares       atomic.Int64
+	BytesSent                atomic.Int64
+	BytesAcknowledged        atomic.Int64
+	BytesRetransmitted       atomic.Int64
+	UnacknowledgedBytes      atomic.Int64
+	SlowConsumers            atomic.Int64
+	EvictedConnections       atomic.Int64
+	ClosedHandshakes         atomic.Int64
+	NewConnections           atomic.Int64
+	NewConnectionNanoseconds atomic.Int64
+	iterationCounts          [len(IterationBounds) + 1]atomic.Int64
 }
 
 // CountIteration records an event loop's iteration that lasted duration.
@@ -125,7 +136,17 @@ func (c *Counters) AddTo(stats *Stats) {
 	stats.UnacknowledgedBytes += c.UnacknowledgedBytes.Load()
 	stats.SlowConsumers += c.SlowConsumers.Load()
 	stats.EvictedConnections += c.EvictedConnections.Load()
+	stats.ClosedHandshakes += c.ClosedHandshakes.Load()
+	stats.NewConnections += c.NewConnections.Load()
+	stats.NewConnectionTime += time.Duration(c.NewConnectionNanoseconds.Load())
 	for index := range c.iterationCounts {
 		stats.IterationCounts[index] += c.iterationCounts[index].Load()
 	}
+}
+
+// ReadCPUTime returns Stats.CPUTime.
+func ReadCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

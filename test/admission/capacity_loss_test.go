@@ -58,7 +58,7 @@ func runCapacityLoss(t *testing.T, path *network.Path, bottleneck bottleneck) {
 	result, sessions := m.summarize(), m.listSessions()
 	slices.SortFunc(sessions, func(a, b report.Session) int { return a.JoinTime.Compare(b.JoinTime) })
 	var keptBitsPerSecond float64
-	var affectedCount, sparedCount int
+	var affectedCount int
 	var imprecision error
 	var oldestAffected time.Time
 	for _, session := range sessions {
@@ -70,7 +70,6 @@ func runCapacityLoss(t *testing.T, path *network.Path, bottleneck bottleneck) {
 				oldestAffected = session.JoinTime
 			}
 		} else if affectedCount > 0 && session.Bandwidth > 800_000 && session.JoinTime.Sub(oldestAffected) > time.Second {
-			sparedCount++
 			imprecision = fmt.Errorf("viewer %d was spared, but joined %v after one that was not", session.Index, session.JoinTime.Sub(oldestAffected))
 		}
 	}
@@ -88,9 +87,7 @@ func runCapacityLoss(t *testing.T, path *network.Path, bottleneck bottleneck) {
 			imprecision = errors.Join(imprecision, fmt.Errorf("expected 65%% of the remaining capacity in use, got %d%%", usedPercent))
 		}
 	}
-	if bottleneck.edge.CPUShare > 0 && len(path.Edges) > 1 {
-		testutil.ExpectIntermittentFailure(t, "N167", imprecision, testutil.BoundAtMost("the spared viewers", sparedCount, len(sessions)/50))
-	} else if imprecision != nil {
+	if imprecision != nil {
 		t.Error(imprecision)
 	}
 	if result.stalled+result.failed > 0 || affectedCount == 0 || !hasKeptEnough || len(path.Edges) > 1 && result.steppedDown > 0 {

@@ -34,13 +34,6 @@ func (s *Stage) describeReload(request *transport.Request, t *inbound.Target, no
 	return reload
 }
 
-// lacksSeveralSegments reports whether request is a blocking reload for a segment before the newest. Its viewer would stall
-// before it has caught up on a late edge.
-func (s *Stage) lacksSeveralSegments(request *transport.Request, t *inbound.Target) bool {
-	directives, _ := inbound.ParseReloadDirectives(request.Query) // FindReload refuses an invalid query.
-	return directives.MSN != 0 && directives.MSN < s.Catalog.GetListedEnd(t).MSN
-}
-
 // RedirectSession returns a redirect to the same media playlist on another edge, or false if the viewer
 // stays. The segments move with the playlist. They are never redirected: this node has listed them.
 func (s *Stage) RedirectSession(request *transport.Request, t *inbound.Target, now time.Time) (transport.Result, bool) {
@@ -50,7 +43,7 @@ func (s *Stage) RedirectSession(request *transport.Request, t *inbound.Target, n
 	isMisdirected := strings.Contains(request.Query, inbound.ViaParameter) && isIsolated && s.findUnhealthyReason() == 0
 	wouldEndAt503 := isIsolated && player.IsSingleVariant(player.IdentifyRecipient(request))
 	mustMove := s.IsDraining() || s.Catalog.IsLaggingFor(t) || isMisdirected || wouldEndAt503 || t.Session.ShouldMove() && t.Session.IsJoining()
-	isExcess := !mustMove && (t.Session.ShouldMove() || s.Capacity.IsLate() && s.lacksSeveralSegments(request, t)) && t.Session.IsActive()
+	isExcess := !mustMove && t.Session.ShouldMove() && t.Session.IsActive()
 	// A player without a backup would depend on two edges after a return, so it stays.
 	isDisplaced := claims.Zone != s.Router.GetSelf().ZoneID || strings.Contains(request.Query, inbound.ViaParameter)
 	mayReturn := isDisplaced && claims.Backup != 0

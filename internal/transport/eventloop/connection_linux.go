@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/segrelay/segrelay/internal/transport"
 	"github.com/segrelay/segrelay/internal/transport/exchange"
 	"github.com/segrelay/segrelay/internal/transport/http1"
 	"github.com/segrelay/segrelay/internal/transport/prefetch"
@@ -38,7 +39,7 @@ type connection struct {
 	deferredTask scheduler.Task
 	// handlerState is the memory that session lists.
 	handlerState prefetch.List
-	session      prefetch.Lister
+	session      transport.SessionState
 
 	loop        *eventLoop
 	fd          int // -1 after close.
@@ -87,6 +88,10 @@ type connection struct {
 	burstBytes int
 	// hasSession is set by the first Result.HasSession.
 	hasSession bool
+	// isUnknown lasts until the first result, unless the connection came from a viewer's address.
+	isUnknown bool
+	// setupTurnCount counts the turns up to maxSetupTurnCount.
+	setupTurnCount int
 	// isTurnRequested is set for work that needs neither input nor a writable socket.
 	isTurnRequested bool
 	// remainingReadCount is what is left of the turn's readsPerTurn.
@@ -126,6 +131,9 @@ func setProtocol[T any, P interface {
 func (c *connection) handleEvents(events uint32) {
 	// A client that only closes its sending side does so right after its request.
 	hasTimedOut := events&unix.EPOLLRDHUP != 0 && !c.hasPeerClosed && c.hasOverdueJoin()
+	if events&(unix.EPOLLERR|unix.EPOLLRDHUP|unix.EPOLLHUP) != 0 && c.session != nil && !c.isClosing {
+		c.session.ObserveDisconnection()
+	}
 	if events&unix.EPOLLERR != 0 || hasTimedOut {
 		c.close()
 		return

@@ -178,7 +178,7 @@ func (e *Engine) Shutdown(ctx context.Context) error {
 
 // ReadStats returns the current measurements.
 func (e *Engine) ReadStats() transport.Stats {
-	stats := transport.Stats{WorkerCount: e.maxLoopCount, ZeroCopyBytes: e.loadedBytes.Load()}
+	stats := transport.Stats{WorkerCount: e.maxLoopCount, ZeroCopyBytes: e.loadedBytes.Load(), CPUTime: transport.ReadCPUTime()}
 	for _, loop := range e.listLoops() {
 		loop.counters.AddTo(&stats)
 		stats.StartedWorkerCount++

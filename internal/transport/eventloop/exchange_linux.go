@@ -88,6 +88,10 @@ func (c *connection) callHandler(e *exchange.Exchange) (err error) {
 
 // updateClass classifies the connection by its latest result. It never loses its session.
 func (c *connection) updateClass(result *transport.Result) {
+	if c.isUnknown {
+		c.isUnknown = false
+		c.loop.recordArrival(result.HasSession)
+	}
 	if result.HasSession && !c.hasSession {
 		c.hasSession = true
 		c.loop.engine.returning.addAddress(c.peerAddress)

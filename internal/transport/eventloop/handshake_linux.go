@@ -7,10 +7,6 @@ import (
 	"github.com/segrelay/segrelay/internal/transport/tlsrecord"
 )
 
-// handshakeQueueFactor times HeaderTimeout bounds the wait for the first step of a handshake. That wait
-// is the server's, so HeaderTimeout starts again after it.
-const handshakeQueueFactor = 3
-
 // scheduleHandshake queues the first step of the TLS handshake. The later steps are cheap and have the
 // connection's class, so that a handshake that has begun ends soon.
 func (c *connection) scheduleHandshake() {
@@ -21,8 +17,8 @@ func (c *connection) scheduleHandshake() {
 		}
 		c.close() // The handshake cannot finish, so it is not worth a key exchange.
 	case c.hasInput && !c.task.IsQueued():
-		c.markIdle(handshakeQueueFactor * loop.options.HeaderTimeout)
-		loop.queue.Push(&c.task, loop.queue.PrioritizeHandshake(c.class, loop.now, c.path.MinRoundTripTime, loop.options.HeaderTimeout/2))
+		c.markIdle(loop.options.MaxHandshakeDelay + loop.options.HeaderTimeout) // This wait is the server's.
+		loop.queue.Push(&c.task, scheduler.PrioritizeHandshake(c.class, loop.now, c.path.MinRoundTripTime))
 	}
 }
 

@@ -36,6 +36,8 @@ const (
 	responseCostBytes = 24 << 10
 	// attributionTime is the time of the turns by whose ratio the time between turns is divided.
 	attributionTime = 10 * time.Millisecond
+	// maxSetupTurnCount covers the two steps of a handshake and the first request.
+	maxSetupTurnCount = 3
 	// drainSweepInterval replaces the sweep interval during Shutdown.
 	drainSweepInterval = 20 * time.Millisecond
 )
@@ -89,6 +91,8 @@ type eventLoop struct {
 	// caughtUpAt is the latest time at which queue and deferred had no work for a session.
 	caughtUpAt time.Time
 	isDraining bool
+	// watchingShare of the latest new connections had a session at their first request.
+	watchingShare float64
 	// hasEndedMedia is true if the present turn has written the end of a segment or part.
 	hasEndedMedia bool
 
@@ -283,6 +287,7 @@ func (l *eventLoop) collectWork(events []unix.EpollEvent) {
 	}
 	l.releaseLinkWaiters()
 	l.releaseDeferredTurns()
+	l.closeOverdueHandshakes()
 	l.samplePaths()
 	l.sweepConnections()
 }
@@ -303,7 +308,7 @@ func (l *eventLoop) runQueue() {
 			l.sessionTime += l.now.Sub(startedAt)
 			l.deferred.ChargeTurn(l.now.Sub(startedAt))
 		} else {
-			l.sessionlessTime += l.now.Sub(startedAt)
+			l.chargeSessionlessTurn(c, l.now.Sub(startedAt))
 		}
 		if byteCount := l.counters.BytesSent.Load() - sentBefore; byteCount >= minBulkBytes {
 			if l.hasEndedMedia {
@@ -320,6 +325,17 @@ func (l *eventLoop) runQueue() {
 	}
 	l.backlogAge.Store(int64(l.now.Sub(l.caughtUpAt)))
 	l.handshakeDelay.Store(int64(max(l.queue.MeasureDelay(scheduler.ClassHandshake, l.now), l.queue.MeasureDelay(scheduler.ClassJoining, l.now))))
+}
+
+// chargeSessionlessTurn takes a turn of c, which is nil for the listener, that lasted elapsed.
+func (l *eventLoop) chargeSessionlessTurn(c *connection, elapsed time.Duration) {
+	l.sessionlessTime += elapsed
+	if c != nil && c.setupTurnCount < maxSetupTurnCount {
+		if c.setupTurnCount++; c.setupTurnCount == 1 {
+			l.counters.NewConnections.Add(1)
+		}
+		l.counters.NewConnectionNanoseconds.Add(int64(elapsed))
+	}
 }
 
 // sweepConnections enforces the timeouts of the next connections. A periodic scan costs less than a timer for each response.
@@ -364,6 +380,7 @@ func (l *eventLoop) addConnection(fd int, isOverLimit bool) {
 	} else if l.options.TLS != nil && l.engine.refused.takeAddress(c.peerAddress) {
 		c.class = scheduler.ClassRefused
 	}
+	c.isUnknown = !c.class.HasSession()
 	c.samplePath()
 	if err := l.poller.Add(fd, id); err != nil {
 		l.options.Logger.Warn("adding a viewer's socket to epoll failed", "error", err)

@@ -23,7 +23,7 @@ func requireNoError(t testing.TB, err error) {
 
 func TestWaitForAHandshakeDoesNotUseUpHeaderTimeout(t *testing.T) {
 	start := time.Unix(1e9, 0)
-	loop := &eventLoop{now: start, options: &transport.Options{HeaderTimeout: 10 * time.Second, TLS: &tls.Config{}}}
+	loop := &eventLoop{now: start, options: &transport.Options{HeaderTimeout: 10 * time.Second, MaxHandshakeDelay: 20 * time.Second, TLS: &tls.Config{}}}
 	loop.engine = &Engine{tlsConfig: tlsrecord.NewConfig(loop.options.TLS)}
 	c := newConnection(loop, -1, 0)
 	c.handleEvents(unix.EPOLLIN)

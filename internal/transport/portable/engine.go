@@ -11,7 +11,6 @@ import (
 	"os"
 	"runtime"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/listener"
@@ -95,10 +94,8 @@ func (*Engine) WaitForProgress() {}
 func (e *Engine) ReadStats() transport.Stats {
 	stats := transport.Stats{WorkerCount: runtime.GOMAXPROCS(0), StartedWorkerCount: runtime.GOMAXPROCS(0)}
 	e.counters.AddTo(&stats)
-	var usage syscall.Rusage
-	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
-		stats.BusyTime = time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-	}
+	stats.CPUTime = transport.ReadCPUTime()
+	stats.BusyTime = stats.CPUTime
 	return stats
 }
 

@@ -108,6 +108,9 @@ func (q *Queue) GetFirstClass() Class {
 	return Class(slices.IndexFunc(q.tasks[:], func(tasks taskHeap) bool { return len(tasks) > 0 }))
 }
 
+// Peek returns the most urgent task of class, which must have one.
+func (q *Queue) Peek(class Class) *Task { return q.tasks[class][0].task }
+
 // Push queues task. A task that is already queued keeps the more urgent of its two priorities.
 func (q *Queue) Push(task *Task, priority Priority) {
 	if task.isQueued && !priority.Before(task.priority) {

@@ -5,7 +5,7 @@
 **Cause.** The edge was on time again before all selected viewers had reloaded, and then cleared the selection.
 
 **Fix.** A selected viewer still moves at a reload within one segment duration, but no longer steps down. The link's case then passed, in one run. The cost is that the edge keeps 73% of its capacity instead of up to 80%.
-`TestSelectedViewerStillMovesJustAfterTheEdgeIsOnTime` in `internal/delivery` covers it.
+`TestEdgeIsLateUntilItsWholeExcessHasMoved` in `internal/delivery` covers it.
 
 **Open.** With half of the CPU gone, 4 of 400 viewers stayed in place of older ones, and 64% of the remaining capacity stayed in use instead of 65%. The probable cause is the rule that moves every viewer
 who lacks two segments, which prevents stalls. The edge also expects moved viewers to keep asking it for playlists, which

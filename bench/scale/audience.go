@@ -16,6 +16,8 @@ func listAudiences() []audience {
 	return []audience{{kindSegments, false}, {kindSegments, true}, {kindParts, false}, {kindParts, true}}
 }
 
+func listExcessAudiences() []audience { return []audience{{kindExcess, false}, {kindExcess, true}} }
+
 func (a audience) String() string {
 	if a.isDisplaced {
 		return "displaced " + string(a.kind)
@@ -28,7 +30,7 @@ type viewerReports map[viewerKind]*report.Report
 
 func newViewerReports() viewerReports {
 	reports := viewerReports{}
-	for _, kind := range listKinds() {
+	for _, kind := range append(listKinds(), kindExcess) {
 		reports[kind] = report.New()
 		reports[kind].Displaced = report.New()
 	}
@@ -44,15 +46,7 @@ func (r viewerReports) getReport(group audience) *report.Report {
 
 // countAbsentViewers returns the number of planned viewers of kind that did not play to the end, whatever the cause.
 func (m *mergedRun) countAbsentViewers(kind viewerKind) int64 {
-	count := -m.reports[kind].Completions - m.reports[kind].Displaced.Completions
-	for _, host := range m.plan.Hosts {
-		for _, generator := range host.Generators {
-			if generator.Kind == kind {
-				count += int64(generator.ViewerCount)
-			}
-		}
-	}
-	return count
+	return m.plan.countViewers(kind) - m.reports[kind].Completions - m.reports[kind].Displaced.Completions
 }
 
 // measureInterval returns the events of group from start to end, with the delay of parts included in Delay.
@@ -68,11 +62,11 @@ func (m *mergedRun) measurePhase(group audience, phaseIndex int) *report.Measure
 	current := m.plan.Phases[phaseIndex]
 	end := current.End
 	if end == m.plan.getEnd() {
-		end += shutdownDelay
+		end += abortDelay
 	}
 	measured := m.measureInterval(group, current.Start, end)
-	if !group.isDisplaced && phaseIndex >= m.plan.findPhase(phasePeak) {
-		interval := map[viewerKind]time.Duration{kindSegments: time.Second, kindParts: partDuration}[group.kind]
+	if !group.isDisplaced && group.kind != kindExcess && phaseIndex >= m.plan.findPhase(phasePeak) {
+		interval := m.plan.getMediaInterval(group.kind)
 		measured.Delay.Record(report.Infinite, m.countAbsentViewers(group.kind)*int64((current.End-current.Start)/interval))
 	}
 	return measured

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -46,11 +47,24 @@ func (r *hostRun) runChild(name string, command *exec.Cmd, pid *atomic.Int64) er
 
 var sessionLogLine = regexp.MustCompile(`(?m)^\S+ \S+ msg="session .*\n`)
 
+// readLogTail returns the end of the file at path. A collapse can write gigabytes.
+func readLogTail(path string) []byte {
+	const maxByteCount = 8 << 20
+	file, err := os.Open(path)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	file.Seek(-maxByteCount, io.SeekEnd) // It fails for a shorter file, which is then read whole.
+	content, _ := io.ReadAll(io.LimitReader(file, maxByteCount))
+	return content
+}
+
 // collectLogs returns the end of each process's log, without the line for each session.
 func (r *hostRun) collectLogs() (excerpt []byte) {
 	paths, _ := filepath.Glob(filepath.Join(r.cluster.LogDirectory, "*.log"))
 	for _, path := range paths {
-		if content, _ := os.ReadFile(path); len(content) > 0 {
+		if content := readLogTail(path); len(content) > 0 {
 			content = sessionLogLine.ReplaceAll(content, nil)
 			excerpt = fmt.Appendf(excerpt, "==> %s\n%s\n", filepath.Base(path), content[max(0, len(content)-logByteLimit/(len(r.nodes)+1)):])
 		}

@@ -1,131 +1,49 @@
 package main
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"log/slog"
-	"net/http"
 	"slices"
 	"sync"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/status"
-	"github.com/segrelay/segrelay/internal/testutil/network"
 )
 
-// busiestLoad is the first host's measurement at the start of a phase. The other hosts read it, so that all
-// find the same victims for the faults in their plan.
-type busiestLoad struct {
-	// Nodes holds each tier's node with the highest egress, and Zone has the most viewers.
-	Nodes map[config.Tier]nodeLoad `json:"nodes"`
-	Zone  status.Zone              `json:"zone"`
-}
+// throttledCPUShare is what a throttled host's nodes keep of each CPU.
+const throttledCPUShare = 0.5
 
-type nodeLoad struct {
-	Name       string `json:"name"`
-	EgressKbps int64  `json:"egress_kbps"`
-	Viewers    int    `json:"viewers"`
-}
-
-func findBusiest(tree *status.Tree) (busiest busiestLoad) {
-	busiest.Nodes = map[config.Tier]nodeLoad{}
-	for _, node := range tree.Nodes {
-		if node.Reporting && node.EgressKbps > busiest.Nodes[node.Tier].EgressKbps {
-			busiest.Nodes[node.Tier] = nodeLoad{node.Name, node.EgressKbps, node.Viewers}
-		}
-	}
-	busiest.Zone = slices.MaxFunc(tree.Zones, func(a, b status.Zone) int { return cmp.Compare(a.Viewers, b.Viewers) })
-	return busiest
-}
-
-// measureLoad runs segrelay status at the start of a phase.
-func (r *hostRun) measureLoad(ctx context.Context, phaseIndex int) (busiest busiestLoad) {
-	r.waitUntil(ctx, r.plan.Phases[phaseIndex].Start)
-	var tree status.Tree
-	output, err := buildCommand(ctx, r.binary, "status", "--json", "--config="+r.cluster.ConfigPath).Output()
-	if err = errors.Join(err, json.Unmarshal(output, &tree)); err != nil {
-		r.reportProblem(fmt.Errorf("segrelay status: %w", err))
-		return busiest
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	busiest = findBusiest(&tree)
-	r.result.Faults[phaseIndex].Busiest = &busiest
-	return busiest
-}
-
-// newLoadHandler answers GET /PHASE with the busiestLoad of that phase.
-func (r *hostRun) newLoadHandler(ctx context.Context) http.Handler {
-	mux := http.NewServeMux()
-	for index, current := range r.plan.Phases {
-		if current.hasNodeFault() {
-			getLoad := sync.OnceValue(func() busiestLoad { return r.measureLoad(ctx, index) })
-			go getLoad()
-			mux.HandleFunc("GET /"+current.Name, func(writer http.ResponseWriter, _ *http.Request) { json.NewEncoder(writer).Encode(getLoad()) })
-		}
-	}
-	return mux
-}
-
-func (r *hostRun) fetchLoad(fault phase) (busiest busiestLoad, err error) {
-	client := http.Client{Timeout: faultDelay, Transport: &http.Transport{DisableKeepAlives: true}}
-	response, err := client.Get("http://" + r.plan.formatAddress(r.plan.Hosts[0].Name, referencePort) + "/" + fault.Name)
-	if err != nil {
-		return busiest, err
-	}
-	defer response.Body.Close()
-	err = json.NewDecoder(response.Body).Decode(&busiest)
-	return busiest, err
-}
-
-// injectFaults applies the fault of a phase to the busiest nodes, if they are on this host.
-func (r *hostRun) injectFaults(ctx context.Context, phaseIndex int) error {
-	fault := r.plan.Phases[phaseIndex]
-	if fault.Name == phaseSlow {
-		return r.throttleHost(ctx, phaseIndex)
-	}
-	if !fault.hasNodeFault() || !r.waitUntil(ctx, fault.Start) {
-		return nil
-	}
-	busiest, err := r.fetchLoad(fault)
-	if err != nil {
-		return err
+// injectFaults applies the faults of a phase whose victims are this host or its nodes.
+func (r *hostRun) injectFaults(ctx context.Context, phaseIndex int) (err error) {
+	current := r.plan.Phases[phaseIndex]
+	faults := current.Faults
+	if current.hitsBusiestNodes() && r.waitUntil(ctx, current.Start) {
+		faults, err = r.listBusiestFaults(current)
 	}
 	var injections sync.WaitGroup
-	for _, node := range r.nodes {
-		isVictim := node.Name == busiest.Nodes[node.Tier].Name
-		if fault.Name == phaseZone {
-			isVictim = node.Zone != "" && node.Zone == busiest.Zone.Zone
-		}
-		if isVictim {
-			r.recordVictim(phaseIndex, node.Name)
-			injections.Go(func() { r.reportProblem(r.injectFault(ctx, fault, node)) })
+	for _, fault := range faults {
+		if current.throttlesHosts() && fault.Victim == r.host.Name {
+			injections.Go(func() { r.reportProblem(r.throttleHost(ctx, phaseIndex, fault)) })
+		} else if index := slices.Index(r.host.Nodes, fault.Victim); index >= 0 {
+			injections.Go(func() { r.reportProblem(r.failNode(ctx, phaseIndex, fault, r.nodes[index])) })
 		}
 	}
 	injections.Wait()
-	return nil
+	return err
 }
 
-// throttleHost withholds CPU time from all processes of this host, the load generators included, if it is a victim.
-func (r *hostRun) throttleHost(ctx context.Context, phaseIndex int) error {
-	fault := r.plan.Phases[phaseIndex]
-	if !slices.Contains(r.plan.listSlowHosts(), r.host.Name) || !r.waitUntil(ctx, fault.FaultStart) {
+// throttleHost withholds CPU time from this host's nodes. The load generators keep theirs, as viewers' devices would.
+func (r *hostRun) throttleHost(ctx context.Context, phaseIndex int, fault plannedFault) error {
+	if !r.waitUntil(ctx, fault.Start) {
 		return nil
 	}
-	cpus, err := network.ListAllowedCPUs()
-	if err != nil {
-		return err
-	}
-	stopThrottle, err := cpus.StartThrottle(slowCPUShare)
+	stopThrottle, err := r.cpus.nodes.StartThrottle(throttledCPUShare)
 	if err != nil {
 		return err
 	}
 	defer stopThrottle()
 	r.recordVictim(phaseIndex, r.host.Name)
-	r.waitUntil(ctx, fault.FaultEnd)
+	r.waitUntil(ctx, fault.End)
 	return nil
 }
 
@@ -136,27 +54,34 @@ func (r *hostRun) recordVictim(phaseIndex int, name string) {
 	r.result.Faults[phaseIndex].Victims = append(r.result.Faults[phaseIndex].Victims, name)
 }
 
-func (r *hostRun) injectFault(ctx context.Context, fault phase, node *monitoredNode) error {
+func (r *hostRun) failNode(ctx context.Context, phaseIndex int, fault plannedFault, node *monitoredNode) error {
+	current := r.plan.Phases[phaseIndex]
 	inject, repair := func() error { node.Kill(); return nil }, node.Start
-	if fault.Name == phaseHang {
+	if current.pausesNodes() {
 		inject, repair = node.Pause, node.Resume
+	} else if current.Name == phaseCorrelated {
+		inject = node.EraseData
 	}
-	// A kill loses the counters, so they are read just before the burst that it hits.
-	r.waitUntil(ctx, fault.FaultStart-scrapeLead)
-	finalCounters, err := node.readCounters(ctx)
-	r.waitUntil(ctx, fault.FaultStart)
+	// A kill loses the counters, so they are read just before it.
+	if !r.waitUntil(ctx, fault.Start-scrapeLead) {
+		return nil
+	}
+	scrapeContext, cancel := context.WithTimeout(ctx, loadMeasurementTime)
+	defer cancel()
+	finalCounters, err := node.readCounters(scrapeContext)
+	r.waitUntil(ctx, fault.Start)
 	err = errors.Join(err, inject())
-	if fault.killsProcess(node.Tier) {
-		node.carryCounters(finalCounters, fault.FaultEnd == 0)
+	r.recordVictim(phaseIndex, node.Name)
+	if current.killsProcess(node.Tier) {
+		node.carryCounters(finalCounters, fault.End == 0)
 	}
-	if fault.FaultEnd == 0 {
+	if fault.End == 0 || !r.waitUntil(ctx, fault.End) {
 		return err
 	}
-	r.waitUntil(ctx, fault.FaultEnd)
 	return errors.Join(err, repair())
 }
 
 // killsProcess reports whether the fault of p ends a victim's process in tier. A hung edge is killed by its watchdog.
 func (p phase) killsProcess(tier config.Tier) bool {
-	return p.Name != phaseHang || tier == config.TierEdge
+	return !p.pausesNodes() || tier == config.TierEdge
 }

@@ -7,15 +7,18 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/loadgen/report"
 	"github.com/segrelay/segrelay/internal/loadgen/viewer"
-	"github.com/segrelay/segrelay/internal/tick"
 )
+
+// sourceAddresses gives each viewer its own address, so that a host's viewers are not limited by its ephemeral ports.
+// Viewers connect only to the edges of their own host, which a loopback address can reach.
+var sourceAddresses = netip.MustParsePrefix("127.64.0.0/10")
 
 // generateCommand is one load generator. It exchanges handoffs with its host on its standard input and output.
 type generateCommand struct {
@@ -29,6 +32,10 @@ type generateCommand struct {
 type generatorResult struct {
 	Report    *report.Report
 	Incidents []report.Incident
+	// Lags follows plan.Phases.
+	Lags []report.Histogram
+	// IsComplete is false if viewers were still running at generatorStopTimeout.
+	IsComplete bool
 }
 
 func (c *generateCommand) Run(ctx context.Context) error {
@@ -44,7 +51,7 @@ func (c *generateCommand) Run(ctx context.Context) error {
 	departures, arrivals := make(chan handoff, handoffQueueLength), make(chan []byte, handoffQueueLength)
 	incidents := &incidentList{plan: p, start: time.Unix(c.Start, 0)}
 	options := viewer.Options{
-		Viewers: generator.ViewerCount, FirstIndex: generator.FirstViewer, JoinRate: p.JoinRate * float64(generator.ViewerCount) / float64(p.Viewers),
+		Viewers: generator.ViewerCount, FirstIndex: generator.FirstViewer, JoinRate: generator.JoinRate, SourceAddresses: sourceAddresses,
 		TLS: &tls.Config{RootCAs: x509.NewCertPool()}, HTTP2: true, ClockOffset: c.ClockOffset, SeparateDisplaced: true,
 		OnIncident: func(incident report.Incident) { incidents.addIncidents(incident) },
 		Handoff: &viewer.Handoff{
@@ -56,12 +63,15 @@ func (c *generateCommand) Run(ctx context.Context) error {
 	options.TLS.RootCAs.AppendCertsFromPEM(certificatePEM)
 	// The random order and phase keep the generators from asking for the same zone at the same instant.
 	random := rand.New(rand.NewPCG(uint64(generator.FirstViewer), 0))
-	latency := map[viewerKind]string{kindSegments: "normal", kindParts: "low"}[generator.Kind]
+	latency := "normal"
+	if generator.Kind == kindParts {
+		latency = "low"
+	}
 	for _, zoneIndex := range random.Perm(len(p.ZoneShares)) {
 		options.URLs = append(options.URLs, fmt.Sprintf("https://%s/join/%s.m3u8?zone=%s&latency=%s", generator.Address, streamName, formatZoneName(zoneIndex), latency))
 		options.Weights = append(options.Weights, p.ZoneShares[zoneIndex])
 	}
-	options.StartTime = start.Add(p.Phases[p.findPhase(phaseJoin)].Start + time.Duration(random.Float64()/options.JoinRate*float64(time.Second)))
+	options.StartTime = start.Add(generator.Start + time.Duration(random.Float64()/options.JoinRate*float64(time.Second)))
 	load, err := viewer.Start(options)
 	if err != nil {
 		return err
@@ -71,9 +81,13 @@ func (c *generateCommand) Run(ctx context.Context) error {
 		defer close(arrivals)
 		readHandoffs(os.Stdin, func(message handoff) { arrivals <- message.State })
 	}()
-	tick.SleepUntil(ctx, start.Add(p.getEnd()))
-	played := load.Stop()
-	content, err := json.Marshal(generatorResult{played, incidents.selectWorst()})
+	lags, err := measureLags(ctx, p, start, generator.End)
+	if err != nil {
+		return err
+	}
+	played, isComplete := load.StopWithin(generatorStopTimeout)
+	incidents.mu.Lock() // Viewers that are still running add no more incidents.
+	content, err := json.Marshal(generatorResult{played, incidents.selectWorst(), lags, isComplete})
 	if err != nil {
 		return err
 	}
@@ -89,11 +103,12 @@ func (r *hostRun) runGenerator(ctx context.Context, index int) error {
 	if err != nil {
 		return err
 	}
-	command := buildCommand(ctx, slices.Concat(r.cluster.GetNode(generator.Edge).CommandPrefix, []string{
-		executable, "generate", "--dir=" + r.flags.Dir, "--name=" + r.flags.Name,
-		fmt.Sprint("--start=", r.flags.Start), fmt.Sprint("--index=", index), fmt.Sprint("--clock-offset=", r.offset), "--output=" + reportPath,
-	})...)
-	command.Env = append(os.Environ(), "GOGC=300", fmt.Sprint("GOMAXPROCS=", r.host.countCoresPerNode()))
+	command := buildCommand(ctx,
+		executable, "generate", "--dir="+r.flags.Dir, "--name="+r.flags.Name,
+		fmt.Sprint("--start=", r.flags.Start), fmt.Sprint("--index=", index), fmt.Sprint("--clock-offset=", r.offset), "--output="+reportPath,
+	)
+	edgeCount := len(r.host.Nodes)
+	command.Env = append(os.Environ(), "GOGC=300", fmt.Sprint("GOMAXPROCS=", (len(r.cpus.generators)+edgeCount-1)/edgeCount))
 	input, err := command.StdinPipe()
 	if err != nil {
 		return err
@@ -104,7 +119,7 @@ func (r *hostRun) runGenerator(ctx context.Context, index int) error {
 	}
 	go readHandoffs(output, r.forwardHandoff)
 	go func() {
-		ctx, cancel := context.WithDeadline(ctx, r.start.Add(r.plan.getEnd()+encoderStopDelay))
+		ctx, cancel := context.WithDeadline(ctx, r.start.Add(generator.End+encoderStopDelay))
 		defer cancel()
 		defer input.Close()
 		r.reportProblem(writeHandoffs(ctx, r.handoffQueues[generator.generatorID], input))
@@ -120,8 +135,12 @@ func (r *hostRun) runGenerator(ctx context.Context, index int) error {
 	if err != nil {
 		return err
 	}
+	if !played.IsComplete {
+		r.reportProblem(fmt.Errorf("%s: viewers were still running %v after their end", name, generatorStopTimeout))
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.result.GeneratorLags[generator.Kind] = mergeLags(r.result.GeneratorLags[generator.Kind], played.Lags)
 	r.result.Reports[generator.Kind].Merge(played.Report)
 	r.result.Reports[generator.Kind].Displaced.Merge(played.Report.Displaced)
 	r.incidents.addIncidents(played.Incidents...)

@@ -12,7 +12,7 @@ import (
 
 const (
 	// handoffQueueLength exceeds the viewers of an edge, so that one destination rarely delays another.
-	handoffQueueLength = 2048
+	handoffQueueLength = 20_000
 	dialRetryDelay     = 500 * time.Millisecond
 )
 

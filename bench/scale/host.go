@@ -18,8 +18,10 @@ import (
 
 	"github.com/segrelay/segrelay/bench/internal/usage"
 	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/loadgen/report"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/provision"
+	"github.com/segrelay/segrelay/internal/testutil/network"
 )
 
 // These delays follow the end of the last phase. The encoder outlasts the
@@ -29,6 +31,10 @@ const (
 	encoderStopDelay = 3 * time.Second
 	finalScrapeDelay = 6 * time.Second
 	shutdownDelay    = 12 * time.Second
+	// After a collapse, a generator reports without the viewers that have not ended by generatorStopTimeout,
+	// and a host ends whatever still runs at abortDelay.
+	generatorStopTimeout = 30 * time.Second
+	abortDelay           = 50 * time.Second
 )
 
 // hostFlags select one host's part of one run.
@@ -63,6 +69,7 @@ type hostRun struct {
 	binary  string
 	cluster *localcluster.Cluster
 	nodes   []*monitoredNode
+	cpus    hostCPUs
 	// start is the common start on this host's clock.
 	start  time.Time
 	offset time.Duration
@@ -110,26 +117,34 @@ func (c *hostCommand) Run(ctx context.Context) error {
 	run.offset, run.start, run.result.Clock = clock.Offset, time.Unix(c.Start, 0).Add(clock.Offset), []clockOffset{clock}
 	slog.Info("waiting for the start", "nodes", len(run.nodes), "clock_offset", clock.Offset, "remaining", time.Until(run.start).Round(time.Second))
 
-	run.executeSchedule(ctx)
+	scheduleContext, cancel := context.WithDeadline(ctx, run.start.Add(run.plan.getEnd()+abortDelay))
+	defer cancel()
+	run.executeSchedule(scheduleContext)
 	if clock, err := measureClockOffset(ctx, clockAddress, time.Now().Add(2*time.Second)); err == nil {
 		run.result.Clock = append(run.result.Clock, clock)
 	}
-	run.result.Incidents = run.incidents.selectWorst()
-	logs := run.collectLogs()
-	run.waitUntil(ctx, run.plan.getEnd()+shutdownDelay)
 	if ctx.Err() != nil {
 		run.reportProblem(errors.New("interrupted"))
 	}
-	for _, played := range run.result.Reports {
+	prefix := filepath.Join(c.Output, c.Name)
+	err = errors.Join(run.writeResult(prefix+resultSuffix), writeCompressed(prefix+".log.gz", run.collectLogs()))
+	run.waitUntil(ctx, run.plan.getEnd()+shutdownDelay)
+	return err
+}
+
+func (r *hostRun) writeResult(path string) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.result.Incidents = r.incidents.selectWorst()
+	for _, played := range r.result.Reports {
 		for _, second := range played.Seconds {
 			second.Delay.Coarsen()
 			second.PartDelay.Coarsen()
 			second.HandoffDelay.Coarsen()
 		}
 	}
-	content, err := json.Marshal(&run.result)
-	prefix := filepath.Join(c.Output, c.Name)
-	return errors.Join(err, writeCompressed(prefix+resultSuffix, content), writeCompressed(prefix+".log.gz", logs))
+	content, err := json.Marshal(&r.result)
+	return errors.Join(err, writeCompressed(path, content))
 }
 
 func (c *hostCommand) prepareRun() (*hostRun, error) {
@@ -158,20 +173,27 @@ func (c *hostCommand) prepareRun() (*hostRun, error) {
 	run.result = hostResult{
 		Host: c.Name, Machine: usage.DescribeMachine(), Start: c.Start, Seconds: timeSeries{},
 		Reports: newViewerReports(), Faults: make([]faultRecord, len(p.Phases)), Phases: make([]hostUsage, len(p.Phases)),
+		GeneratorLags: map[viewerKind][]report.Histogram{},
+	}
+	allowedCPUs, err := network.ListAllowedCPUs()
+	if err == nil {
+		run.cpus, err = divideCPUs(run.host, allowedCPUs)
+	}
+	if err != nil {
+		return nil, err
 	}
 	for _, node := range run.cluster.ListNodes() {
-		if slices.Contains(run.host.Nodes, node.Name) {
+		if index := slices.Index(run.host.Nodes, node.Name); index >= 0 {
+			cpus := run.cpus.selectNodeCPUs(run.host, index)
+			threadCount := min(len(cpus), run.host.countCoresPerNode())
+			node.CommandPrefix = cpus.BuildPrefix()
 			node.DataDirectory, node.LogPath = filepath.Join(directory, node.Name), filepath.Join(directory, node.Name+".log")
-			node.Environment = append(node.Environment, fmt.Sprint("GOMAXPROCS=", run.host.countCoresPerNode()), "SSL_CERT_FILE="+string(settings.Viewer.TLSCert))
-			if node.Tier == config.TierEdge {
-				// An edge and its generators then do not preempt each other at every wake-up (journal/design/testing/scale.md).
-				node.CommandPrefix = []string{"chrt", "--batch", "0"}
-			}
+			node.Environment = append(node.Environment, fmt.Sprint("GOMAXPROCS=", threadCount), "SSL_CERT_FILE="+string(settings.Viewer.TLSCert))
 			monitored := newMonitoredNode(node, len(p.Phases))
 			run.nodes, run.result.Nodes = append(run.nodes, monitored), append(run.result.Nodes, monitored.result)
 		}
 	}
-	return run, nil
+	return run, run.cpus.generators.PinSelf()
 }
 
 // executeSchedule returns when the viewers have stopped and the counters are read.
@@ -180,6 +202,7 @@ func (r *hostRun) executeSchedule(ctx context.Context) {
 	tasks.Go(func() { r.startNodes(ctx) })
 	tasks.Go(func() { r.sampleUsage(ctx) })
 	tasks.Go(func() { r.scrapePhases(ctx) })
+	tasks.Go(func() { r.reportProblem(r.profileRounds(ctx)) })
 	for _, node := range r.nodes {
 		if node.Tier == config.TierEdge {
 			tasks.Go(func() { r.sampleEdge(ctx, node) })

@@ -26,7 +26,7 @@ type mergedRun struct {
 	plan  *plan
 	start time.Time
 	hosts []*hostResult
-	// all is the sum of reports.
+	// all is the sum of reports, without the excess viewers.
 	all       *report.Report
 	reports   viewerReports
 	problems  []string
@@ -96,7 +96,7 @@ func mergeResults(p *plan, results []*hostResult) (*mergedRun, error) {
 		}
 		seen[result.Host] = true
 		incidents.addIncidents(result.Incidents...)
-		for _, group := range listAudiences() {
+		for _, group := range append(listAudiences(), listExcessAudiences()...) {
 			run.reports.getReport(group).Merge(result.Reports.getReport(group))
 		}
 		for index, fault := range result.Faults {

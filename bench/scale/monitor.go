@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -158,16 +159,12 @@ func (m rateMeter) measureCores(pid int) float64 {
 
 // sampleUsage samples CPU and link load every second of every phase.
 func (r *hostRun) sampleUsage(ctx context.Context) {
-	cores, err := network.ListAllowedCPUs()
-	if r.reportProblem(err); err != nil {
-		return
-	}
 	meter := rateMeter{}
 	r.waitUntil(ctx, r.plan.Phases[0].Start-sampleLead)
 	for _, node := range r.nodes {
 		meter.measureCores(node.GetPID())
 	}
-	r.reportProblem(r.sampleHost(meter, cores, &hostUsage{}))
+	r.reportProblem(r.sampleHost(meter, &hostUsage{}))
 	for index, current := range r.plan.Phases {
 		used := &r.result.Phases[index]
 		for elapsed := current.Start + time.Second; elapsed <= current.End && r.waitUntil(ctx, elapsed-sampleLead); elapsed += time.Second {
@@ -179,26 +176,32 @@ func (r *hostRun) sampleUsage(ctx context.Context) {
 				node.countRestart()
 			}
 			var sample hostUsage
-			r.reportProblem(r.sampleHost(meter, cores, &sample))
+			r.reportProblem(r.sampleHost(meter, &sample))
 			used.merge(sample)
-			r.result.Seconds[int(elapsed.Seconds())-1] = []int{int(100 * sample.Busy.Sum), int(100 * sample.Stolen.Sum), int(100*sample.GeneratorCores.Sum) / len(cores)}
+			r.result.Seconds[int(elapsed.Seconds())-1] = []int{int(100 * sample.Busy.Sum), int(100 * sample.Stolen.Sum), int(100 * sample.GeneratorBusy.Sum)}
 		}
 		slog.Info("phase ended", "phase", current.Name, "busy", fmt.Sprintf("%.0f%%", 100*used.Busy.computeMean()),
 			"loopback_mbps", int(used.LoopbackMbps.computeMean()))
 	}
 }
 
-func (r *hostRun) sampleHost(meter rateMeter, cores []int, used *hostUsage) error {
-	busyTime, err := network.CPUSet(cores).ReadBusyTime()
-	if err != nil {
+// measureCPUShares returns the fractions of cpus that were busy and stolen since the last call with name.
+func (m rateMeter) measureCPUShares(name string, cpus network.CPUSet) (busy, stolen float64, err error) {
+	busyTime, busyErr := cpus.ReadBusyTime()
+	stolenTime, stolenErr := cpus.ReadStolenTime()
+	busy, stolen = m.computeRate("busy "+name, busyTime.Seconds()), m.computeRate("stolen "+name, stolenTime.Seconds())
+	return busy / float64(len(cpus)), stolen / float64(len(cpus)), errors.Join(busyErr, stolenErr)
+}
+
+func (r *hostRun) sampleHost(meter rateMeter, used *hostUsage) error {
+	busy, stolen, nodeErr := meter.measureCPUShares("nodes", r.cpus.nodes)
+	generatorBusy, generatorStolen, generatorErr := meter.measureCPUShares("generators", r.cpus.generators)
+	if err := errors.Join(nodeErr, generatorErr); err != nil {
 		return err
 	}
-	used.Busy.addSample(meter.computeRate("busy", busyTime.Seconds()) / float64(len(cores)))
-	stolenTime, err := network.CPUSet(cores).ReadStolenTime()
-	if err != nil {
-		return err
-	}
-	used.Stolen.addSample(meter.computeRate("stolen", stolenTime.Seconds()) / float64(len(cores)))
+	used.Busy.addSample(busy)
+	used.Stolen.addSample(stolen)
+	used.GeneratorBusy.addSample(generatorBusy + generatorStolen)
 	var generatorCores, sent, received float64
 	for index := range r.generatorPIDs {
 		generatorCores += meter.measureCores(int(r.generatorPIDs[index].Load()))

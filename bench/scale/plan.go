@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/config"
 )
 
 const (
@@ -17,8 +19,6 @@ const (
 	keyFileName         = "viewer-key.pem"
 	streamName          = "final"
 	partDuration        = 200 * time.Millisecond
-	// In the phase slow, one in slowHostInterval of the hosts with edges keeps slowCPUShare of each CPU.
-	slowHostInterval, slowCPUShare = 20, 0.5
 )
 
 // The ports of a run, as offsets from plan.BasePort.
@@ -33,14 +33,18 @@ const (
 
 // The phases of a run, in order. A plan may omit any of the faults.
 const (
-	phaseStream  = "no viewers"
-	phaseJoin    = "join"
-	phasePeak    = "peak"
-	phaseSlow    = "slow"
-	phaseCrash   = "crash"
-	phaseHang    = "hang"
-	phaseEncoder = "encoder"
-	phaseZone    = "zone"
+	phaseStream     = "no viewers"
+	phaseJoin       = "join"
+	phasePeak       = "peak"
+	phaseSlow       = "slow"
+	phaseBursts     = "bursts"
+	phaseCrash      = "crash"
+	phaseHang       = "hang"
+	phaseWriter     = "writer"
+	phaseEncoder    = "encoder"
+	phaseCorrelated = "correlated"
+	phaseDemand     = "demand"
+	phaseZone       = "zone"
 )
 
 // viewerKind is what a viewer asks for at its join.
@@ -49,8 +53,11 @@ type viewerKind string
 const (
 	kindSegments viewerKind = "segments"
 	kindParts    viewerKind = "parts"
+	// kindExcess viewers ask for whole segments in the phase demand, and may be refused.
+	kindExcess viewerKind = "excess"
 )
 
+// listKinds returns the kinds of the viewers that play from their join to the end of the run.
 func listKinds() []viewerKind { return []viewerKind{kindSegments, kindParts} }
 
 // plan is everything that the hosts must agree on. Times are relative to the common start.
@@ -64,12 +71,19 @@ type plan struct {
 	ZoneShares    []float64 `json:"zone_shares"`
 	BitrateScale  float64   `json:"bitrate_scale"`
 	SizeVariation float64   `json:"size_variation"`
-	Phases        []phase   `json:"phases"`
+	// SegmentDuration is a whole number of seconds. The encoders complete a segment at each of its multiples.
+	SegmentDuration time.Duration `json:"segment_duration_ns"`
+	PartShare       float64       `json:"part_share"`
+	// Targets selects the audienceLimits.
+	Targets string  `json:"targets"`
+	Phases  []phase `json:"phases"`
 }
 
 type hostPlan struct {
-	Name       string          `json:"name"`
-	Cores      int             `json:"cores"`
+	Name  string `json:"name"`
+	Cores int    `json:"cores"`
+	// NodeCores of Cores run the nodes. The load generators have the others.
+	NodeCores  int             `json:"node_cores"`
 	Tiers      []string        `json:"tiers"`
 	Nodes      []string        `json:"nodes"`
 	Generators []generatorPlan `json:"generators"`
@@ -77,7 +91,9 @@ type hostPlan struct {
 
 // countCoresPerNode returns the GOMAXPROCS of the host's nodes. Threads beyond a
 // node's share of the cores would only look for work.
-func (h hostPlan) countCoresPerNode() int { return (h.Cores + len(h.Nodes) - 1) / len(h.Nodes) }
+func (h hostPlan) countCoresPerNode() int { return (h.NodeCores + len(h.Nodes) - 1) / len(h.Nodes) }
+
+func (h hostPlan) runsEdges() bool { return slices.Contains(h.Tiers, string(config.TierEdge)) }
 
 // generatorID names the one process that plays the viewers of Kind at the edge whose URL has the authority Address.
 type generatorID struct {
@@ -85,12 +101,16 @@ type generatorID struct {
 	Kind    viewerKind `json:"kind"`
 }
 
-// generatorPlan is a load generator whose ViewerCount new viewers request /join from Edge.
+// generatorPlan is a load generator whose ViewerCount new viewers request /join from Edge, at JoinRate from Start on.
+// All of its viewers leave at End.
 type generatorPlan struct {
 	generatorID
-	Edge        string `json:"edge"`
-	FirstViewer int    `json:"first_viewer"`
-	ViewerCount int    `json:"viewer_count"`
+	Edge        string        `json:"edge"`
+	FirstViewer int           `json:"first_viewer"`
+	ViewerCount int           `json:"viewer_count"`
+	JoinRate    float64       `json:"join_rate"`
+	Start       time.Duration `json:"start_ns"`
+	End         time.Duration `json:"end_ns"`
 }
 
 type phase struct {
@@ -100,10 +120,49 @@ type phase struct {
 	// FaultStart is zero in a phase without a fault, and FaultEnd if nothing returns.
 	FaultStart time.Duration `json:"fault_start_ns,omitempty"`
 	FaultEnd   time.Duration `json:"fault_end_ns,omitempty"`
+	// Faults is empty if the victims depend on the run.
+	Faults []plannedFault `json:"faults,omitempty"`
 }
 
-func (p phase) hasNodeFault() bool {
-	return p.FaultStart > 0 && p.Name != phaseEncoder && p.Name != phaseSlow
+// plannedFault affects the host or node Victim from Start to End. End is zero if Victim does not return.
+type plannedFault struct {
+	Victim string        `json:"victim"`
+	Start  time.Duration `json:"start_ns"`
+	End    time.Duration `json:"end_ns"`
+}
+
+// hitsBusiestNodes reports whether the victims of p follow from the load at its start.
+func (p phase) hitsBusiestNodes() bool {
+	return slices.Contains([]string{phaseCrash, phaseHang, phaseWriter, phaseZone}, p.Name)
+}
+
+func (p phase) pausesNodes() bool { return p.Name == phaseHang || p.Name == phaseWriter }
+
+func (p phase) throttlesHosts() bool { return p.Name == phaseSlow || p.Name == phaseBursts }
+
+// roundUpToSegment returns the least multiple of the segment duration that is not below duration.
+func (p *plan) roundUpToSegment(duration time.Duration) time.Duration {
+	return (duration + p.SegmentDuration - 1).Truncate(p.SegmentDuration)
+}
+
+// getMediaInterval returns the time between two deliveries to a viewer of kind.
+func (p *plan) getMediaInterval(kind viewerKind) time.Duration {
+	if kind == kindParts {
+		return partDuration
+	}
+	return p.SegmentDuration
+}
+
+// countViewers returns the number of planned viewers of kind.
+func (p *plan) countViewers(kind viewerKind) (count int64) {
+	for _, host := range p.Hosts {
+		for _, generator := range host.Generators {
+			if generator.Kind == kind {
+				count += int64(generator.ViewerCount)
+			}
+		}
+	}
+	return count
 }
 
 // findPhase returns the index of the phase called name, or -1.
@@ -114,15 +173,6 @@ func (p *plan) findPhase(name string) int {
 // findPhaseAt returns the index of the phase that contains elapsed, or of the nearest one.
 func (p *plan) findPhaseAt(elapsed time.Duration) int {
 	return slices.IndexFunc(p.Phases, func(candidate phase) bool { return elapsed < candidate.End || candidate.End == p.getEnd() })
-}
-
-// listSlowHosts returns the names of the hosts that lose CPU time in the phase slow. The first is in the popular zone.
-func (p *plan) listSlowHosts() (names []string) {
-	edgeHosts := slices.DeleteFunc(slices.Clone(p.Hosts), func(host hostPlan) bool { return len(host.Generators) == 0 })
-	for group := range slices.Chunk(edgeHosts, slowHostInterval) {
-		names = append(names, group[0].Name)
-	}
-	return names
 }
 
 // getEnd returns the time at which the viewers stop.

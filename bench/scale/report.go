@@ -26,6 +26,7 @@ func (m *mergedRun) formatReport() (string, int) {
 	table := newTable(&text)
 	m.writeSetup(table)
 	m.writePhases(table)
+	m.writeRound(table)
 	m.writeZones(table)
 	m.writeIncidents(table)
 	m.writeTiers(table)
@@ -86,16 +87,19 @@ func (m *mergedRun) describeClocks() string {
 }
 
 func (m *mergedRun) writeSetup(table io.Writer) {
-	fmt.Fprintf(table, "%s, joining at %.0f a second.\n", m.describeSize(), m.plan.JoinRate)
+	if late := m.listLateGenerators(); late != nil {
+		fmt.Fprintf(table, "THE RUN IS INVALID. Load generators fell a whole segment or part behind on %s.\n", abbreviateList(late))
+	}
+	fmt.Fprintf(table, "%s, joining at %.0f a second. Segments last %v.\n", m.describeSize(), m.plan.JoinRate, m.plan.SegmentDuration)
 	fmt.Fprintf(table, "%s\n%d viewers ask for parts, and start at PART-HOLD-BACK. All join through /join, and %.0f%% ask for the first of %d zones.\n",
 		m.hosts[0].Version, m.reports[kindParts].Viewers, 100*m.plan.ZoneShares[0], len(m.plan.ZoneShares))
-	fmt.Fprintln(table, "Each viewer has its own TLS and HTTP/2 connection, verifies every byte, and runs on its edge's machine.")
+	fmt.Fprintln(table, "Each viewer has its own TLS and HTTP/2 connection, verifies every byte, and runs on its edge's machine, on other cores.")
 	fmt.Fprintln(table, "A viewer who is sent to another edge is handed, with its buffer and clock, to that edge's load generator.")
 	fmt.Fprintf(table, "The delays include those handoffs: %v.\n", m.all.HandoffDelay)
-	fmt.Fprintf(table, "A viewer counts as displaced for %v after a failed request. Only the phase slow affects the load generators.\n", report.IncidentDuration)
+	fmt.Fprintf(table, "A viewer counts as displaced for %v after a failed request. No fault affects the load generators.\n", report.IncidentDuration)
 	fmt.Fprintln(table, "The settings are the defaults, with prewarm and reserve: zone. No edge has a configured limit, and all run with --supervised.")
 	fmt.Fprintln(table, "The viewers have the timeouts of players with default settings.")
-	fmt.Fprintln(table, "Each node's GOMAXPROCS is its share of its machine's cores. Edges and load generators run under SCHED_BATCH.")
+	fmt.Fprintln(table, "Each node's GOMAXPROCS is its share of the cores that its machine's nodes have.")
 	machineCounts := map[string]int{}
 	for _, host := range m.hosts {
 		machineCounts[host.Machine]++
@@ -116,10 +120,23 @@ func (m *mergedRun) writeSetup(table io.Writer) {
 	}
 }
 
+// abbreviateList joins the first few of names.
+func abbreviateList(names []string) string {
+	const maxCount = 12
+	if len(names) > maxCount {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:maxCount], ", "), len(names)-maxCount)
+	}
+	return strings.Join(names, ", ")
+}
+
 func (m *mergedRun) describeVictims(phaseIndex int) string {
 	fault := m.faults[phaseIndex]
+	if m.plan.Phases[phaseIndex].Name == phaseDemand {
+		excess := m.reports[kindExcess]
+		return fmt.Sprintf("%d further viewers, of whom %d played", m.plan.countViewers(kindExcess), excess.Joins+excess.Displaced.Joins)
+	}
 	if fault.Busiest == nil {
-		return strings.Join(fault.Victims, ", ")
+		return abbreviateList(fault.Victims)
 	}
 	if zone := fault.Busiest.Zone; m.plan.Phases[phaseIndex].Name == phaseZone {
 		return fmt.Sprintf("the %d nodes of %s, with %d edges and %d viewers", len(fault.Victims), zone.Zone, zone.EdgeCount, zone.Viewers)
@@ -135,9 +152,9 @@ func (m *mergedRun) describeVictims(phaseIndex int) string {
 
 func (m *mergedRun) writePhases(table io.Writer) {
 	fmt.Fprintln(table, "\n== Delivery (quantiles are rounded up by at most 3%; stalls include the exempt ones) ==\n"+
-		"phase\tviewers of\tGbps\tp50\tp99\tp99.9\tmax\tstalls\tstall seconds\texempt\trefusals\tfailovers\thandoffs")
+		"phase\tviewers of\tGbps\tp50\tp99\tp99.9\tmax\tstalls\tstall seconds\texempt\trefusals\tfailovers\thandoffs\tstep-downs\tgenerator lag p99\tmax")
 	for index, current := range m.plan.Phases {
-		for _, group := range listAudiences() {
+		for _, group := range append(listAudiences(), listExcessAudiences()...) {
 			s := m.measurePhase(group, index)
 			if s.Counters == (report.Counters{}) && s.Delay.Count() == 0 {
 				continue
@@ -146,7 +163,9 @@ func (m *mergedRun) writePhases(table io.Writer) {
 			for _, delay := range []time.Duration{s.Delay.Quantile(0.5), s.Delay.Quantile(0.99), s.Delay.Quantile(0.999), s.Delay.Max()} {
 				fmt.Fprintf(table, "\t%s", report.FormatDelay(delay))
 			}
-			fmt.Fprintf(table, "\t%d\t%.1f\t%d\t%d\t%d\t%d\n", s.Stalls, s.StallTime.Seconds(), s.EncoderStalls, s.Refusals, s.Failovers, s.HandoffDelay.Count())
+			fmt.Fprintf(table, "\t%d\t%.1f\t%d\t%d\t%d\t%d", s.Stalls, s.StallTime.Seconds(), s.EncoderStalls, s.Refusals, s.Failovers, s.HandoffDelay.Count())
+			lag := m.getGeneratorLag(group.kind, index)
+			fmt.Fprintf(table, "\t%d\t%s\t%s\n", s.StepDowns, report.FormatDelay(lag.Quantile(0.99)), report.FormatDelay(lag.Max()))
 		}
 	}
 }
@@ -237,8 +256,8 @@ func (m *mergedRun) writeTiers(table io.Writer) {
 }
 
 func (m *mergedRun) writeHosts(table io.Writer) {
-	fmt.Fprintln(table, "\n== Machines (peak is the busiest second of any machine) ==\n"+
-		"phase\tmachines with\tbusy mean\tbusy peak\tstolen mean\tstolen peak\tgenerator cores\tpeak Mbps out\tpeak Mbps in\tloopback Mbps mean\tpeak")
+	fmt.Fprintln(table, "\n== Machines (busy and stolen are of the nodes' cores; peak is the busiest second of any machine) ==\n"+
+		"phase\tmachines with\tbusy mean\tbusy peak\tstolen mean\tstolen peak\tgenerator cores\ttheirs busy\tpeak\tpeak Mbps out\tpeak Mbps in\tloopback Mbps mean\tpeak")
 	for index, current := range m.plan.Phases {
 		for _, tier := range config.ListTiers() {
 			var sum hostUsage
@@ -249,9 +268,10 @@ func (m *mergedRun) writeHosts(table io.Writer) {
 				}
 			}
 			if sum.Busy.Count > 0 {
-				fmt.Fprintf(table, "%s\t%ss\t%.0f%%\t%.0f%%\t%.1f%%\t%.0f%%\t%.2f\t%.0f\t%.0f\t%.1f\t%.0f\n", current.Name, tier, 100*sum.Busy.computeMean(), 100*sum.Busy.Peak,
+				fmt.Fprintf(table, "%s\t%ss\t%.0f%%\t%.0f%%\t%.1f%%\t%.0f%%\t%.2f\t%.0f%%\t%.0f%%\t%.0f\t%.0f\t%.1f\t%.0f\n", current.Name, tier, 100*sum.Busy.computeMean(), 100*sum.Busy.Peak,
 					100*sum.Stolen.computeMean(), 100*sum.Stolen.Peak,
-					sum.GeneratorCores.computeMean(), sum.SentMbps.Peak, sum.ReceivedMbps.Peak, sum.LoopbackMbps.computeMean(), sum.LoopbackMbps.Peak)
+					sum.GeneratorCores.computeMean(), 100*sum.GeneratorBusy.computeMean(), 100*sum.GeneratorBusy.Peak,
+					sum.SentMbps.Peak, sum.ReceivedMbps.Peak, sum.LoopbackMbps.computeMean(), sum.LoopbackMbps.Peak)
 			}
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/segrelay/segrelay/internal/config"
@@ -31,12 +32,21 @@ type hostResult struct {
 	Nodes   []*nodeResult `json:"nodes"`
 	Phases  []hostUsage   `json:"phases"`
 	Faults  []faultRecord `json:"faults"`
+	// GeneratorLags follows plan.Phases for each kind.
+	GeneratorLags map[viewerKind][]report.Histogram `json:"generator_lags"`
+	// NodeProfile and GeneratorProfile cover the cores of the nodes and of the generators in the phase peak.
+	NodeProfile      roundProfile `json:"node_profile"`
+	GeneratorProfile roundProfile `json:"generator_profile"`
 	// Seconds has the values of listMachineColumns.
 	Seconds timeSeries `json:"seconds"`
 	// Incidents are the worst ones of the viewers who played on this host at the time.
 	Incidents []report.Incident `json:"incidents"`
 	// Problems lists what went wrong outside the plan, such as a node that exited.
 	Problems []string `json:"problems"`
+}
+
+func (r *hostResult) runsTier(tier config.Tier) bool {
+	return slices.ContainsFunc(r.Nodes, func(node *nodeResult) bool { return node.Tier == tier })
 }
 
 // faultRecord names what failed in a phase. Only the first host sets Busiest.
@@ -62,10 +72,12 @@ func (g gauge) computeMean() float64 { return float64(g.Sum) / float64(max(g.Cou
 
 // hostUsage is one phase of a whole machine.
 type hostUsage struct {
-	// Busy is the fraction of all cores in use, and Stolen the fraction that a hypervisor withheld.
-	Busy           gauge `json:"busy"`
-	Stolen         gauge `json:"stolen"`
+	// Busy is the fraction of the nodes' cores in use, and Stolen the fraction that a hypervisor withheld.
+	Busy   gauge `json:"busy"`
+	Stolen gauge `json:"stolen"`
+	// GeneratorCores is the CPU time of the generators' processes, and GeneratorBusy the fraction of their cores that was not idle.
 	GeneratorCores gauge `json:"generator_cores"`
+	GeneratorBusy  gauge `json:"generator_busy"`
 	// SentMbps and ReceivedMbps are those of the busiest interface other than loopback.
 	SentMbps     gauge `json:"sent_mbps"`
 	ReceivedMbps gauge `json:"received_mbps"`
@@ -76,6 +88,7 @@ func (u *hostUsage) merge(other hostUsage) {
 	u.Busy.merge(other.Busy)
 	u.Stolen.merge(other.Stolen)
 	u.GeneratorCores.merge(other.GeneratorCores)
+	u.GeneratorBusy.merge(other.GeneratorBusy)
 	u.SentMbps.merge(other.SentMbps)
 	u.ReceivedMbps.merge(other.ReceivedMbps)
 	u.LoopbackMbps.merge(other.LoopbackMbps)

@@ -43,7 +43,7 @@ func TestFullPlanPlacesEveryNodeAndViewer(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if slowHosts := p.listSlowHosts(); len(slowHosts) != 12 || slowHosts[0] != "host0.example" {
+	if slowHosts := p.Phases[p.findPhase(phaseSlow)].Faults; len(slowHosts) != 12 || slowHosts[0].Victim != "host0.example" {
 		t.Errorf("expected 12 slow hosts from host0.example on, got %v", slowHosts)
 	}
 	viewerCounts := map[viewerKind]int{}

@@ -11,18 +11,24 @@ import (
 )
 
 const (
-	maxStartup         = time.Second
-	maxFaultDelay      = 2 * time.Second
-	maxHungEdgeDelay   = 3 * time.Second
-	maxHungEdgeStall   = time.Second
-	maxEdgeMemoryMB    = 200
-	maxSegmentP99      = 400 * time.Millisecond
-	maxSegmentP999     = 700 * time.Millisecond
 	maxPartP99         = 150 * time.Millisecond
 	maxPartP999        = 250 * time.Millisecond
 	maxSegmentEdgeTime = 200 * time.Millisecond
 	maxPartEdgeTime    = 100 * time.Millisecond
 )
+
+// audienceLimits are the targets that depend on plan.Targets.
+type audienceLimits struct {
+	startupP99, segmentP99, segmentP999 time.Duration
+	edgeMemoryMB                        int64
+}
+
+func (p *plan) getLimits() audienceLimits {
+	if p.Targets == "phones" {
+		return audienceLimits{2 * time.Second, p.SegmentDuration / 2, p.SegmentDuration, 400}
+	}
+	return audienceLimits{time.Second, 400 * time.Millisecond, 700 * time.Millisecond, 200}
+}
 
 // checkedTarget is one target of the run and its outcome.
 type checkedTarget struct {
@@ -62,15 +68,25 @@ func (m *mergedRun) checkTargets() []checkedTarget {
 	return targets
 }
 
+// countViolations omits the stalls, which the viewers mostly report under P6 too, and which have their own targets.
+func countViolations(played *report.Report) int64 {
+	count := -(played.Stalls - played.FailoverStalls - played.EncoderStalls)
+	for _, findings := range played.Violations {
+		count += findings.Count
+	}
+	return count
+}
+
 func (m *mergedRun) checkWholeRun() []checkedTarget {
-	// The viewers report most stalls under P6 too. Stalls have their own targets.
-	violationCount := -(m.all.Stalls - m.all.FailoverStalls - m.all.EncoderStalls)
-	for _, findings := range m.all.Violations {
-		violationCount += findings.Count
+	stepDownCount := m.all.StepDowns
+	if index := m.plan.findPhase(phaseDemand); index >= 0 {
+		for _, group := range listAudiences() {
+			stepDownCount -= m.measurePhase(group, index).StepDowns
+		}
 	}
 	unexplainedCount := m.all.Errors
-	for _, played := range m.reports {
-		for edge, measured := range played.Displaced.Edges {
+	for _, kind := range listKinds() {
+		for edge, measured := range m.reports[kind].Displaced.Edges {
 			if slices.ContainsFunc(m.faults, func(fault faultRecord) bool { return slices.Contains(fault.Victims, edge) }) {
 				unexplainedCount -= measured.Errors
 			}
@@ -78,14 +94,15 @@ func (m *mergedRun) checkWholeRun() []checkedTarget {
 	}
 	return []checkedTarget{
 		checkNone("problem with the run itself", int64(len(m.problems))),
+		checkNone("late load generator", int64(len(m.listLateGenerators()))),
 		checkNone("restart of a node without a fault", m.countUnplannedRestarts()),
 		checkNone("viewer who never played or was lost", m.countAbsentViewers(kindSegments)+m.countAbsentViewers(kindParts)),
 		checkNone("refused join", m.all.Refusals),
 		checkNone("join for parts that got whole segments", m.reports[kindParts].Joins-m.reports[kindParts].PartJoins),
-		checkNone("step down to a lower rendition", m.all.StepDowns),
+		checkNone("step down to a lower rendition, except under excess demand", stepDownCount),
 		checkNone("failed request, except by a failed edge's viewers", unexplainedCount),
-		checkNone("wrong byte or other broken promise", violationCount),
-		checkDelay("startup p99", m.all.Startup, 0.99, maxStartup),
+		checkNone("wrong byte or other broken promise", countViolations(m.all)),
+		checkDelay("startup p99", m.all.Startup, 0.99, m.plan.getLimits().startupP99),
 	}
 }
 
@@ -116,64 +133,33 @@ func (m *mergedRun) checkPeak() []checkedTarget {
 		}
 	}
 	var memoryMB int64
+	var edgeCores, generatorCores float64
+	for _, host := range m.hosts {
+		generatorCores += host.Phases[peakIndex].GeneratorCores.computeMean()
+	}
 	for _, edge := range m.listNodes(config.TierEdge) {
 		memoryMB = max(memoryMB, edge.Phases[peakIndex].MemoryMB)
+		edgeCores += edge.Phases[peakIndex].Cores.computeMean()
 	}
+	limits := m.plan.getLimits()
 	segments, parts := m.measurePhase(audience{kind: kindSegments}, peakIndex), m.measurePhase(audience{kind: kindParts}, peakIndex)
-	return []checkedTarget{
+	targets := []checkedTarget{
+		{"peak: the generators use no more CPU than the edges", fmt.Sprintf("%.1f and %.1f cores", generatorCores, edgeCores), generatorCores <= edgeCores},
+		{fmt.Sprintf("peak: every edge's memory at most %d MB", limits.edgeMemoryMB), fmt.Sprint(memoryMB, " MB"), memoryMB <= limits.edgeMemoryMB},
 		checkNone("node failover before the faults", int64(failoverCount)),
 		checkNoStall("before the faults: ", m.all.MergeSeconds(m.start, m.start.Add(m.plan.Phases[peakIndex].End))),
 		checkDelay("peak, segments: upload to edge p99 (bucket bound)", m.measureHeldDelay(config.TierEdge, kindSegments, peakIndex), 0.99, maxSegmentEdgeTime),
-		checkDelay("peak, segments: delivery p99", segments.Delay, 0.99, maxSegmentP99),
-		checkDelay("peak, segments: delivery p99.9", segments.Delay, 0.999, maxSegmentP999),
+		checkDelay("peak, segments: delivery p99", segments.Delay, 0.99, limits.segmentP99),
+		checkDelay("peak, segments: delivery p99.9", segments.Delay, 0.999, limits.segmentP999),
+	}
+	if m.plan.PartShare == 0 {
+		return targets
+	}
+	return append(targets,
 		checkDelay("peak, parts: upload to edge p99 (bucket bound)", m.measureHeldDelay(config.TierEdge, kindParts, peakIndex), 0.99, maxPartEdgeTime),
 		checkDelay("peak, parts: delivery p99", parts.Delay, 0.99, maxPartP99),
 		checkDelay("peak, parts: delivery p99.9", parts.Delay, 0.999, maxPartP999),
-		{fmt.Sprintf("peak: every edge's memory at most %d MB", maxEdgeMemoryMB), fmt.Sprint(memoryMB, " MB"), memoryMB <= maxEdgeMemoryMB},
-	}
-}
-
-func (m *mergedRun) checkFault(phaseIndex int) []checkedTarget {
-	name, victimCount := m.plan.Phases[phaseIndex].Name, len(m.faults[phaseIndex].Victims)
-	expectedCount := m.countExpectedVictims(phaseIndex)
-	targets := []checkedTarget{{name + ": every victim failed", fmt.Sprintf("%d of %d", victimCount, expectedCount), victimCount == expectedCount && victimCount > 0}}
-	for _, group := range listAudiences() {
-		measured, prefix := m.measurePhase(group, phaseIndex), fmt.Sprintf("%s, %s: ", name, group)
-		isOnHungEdge := name == phaseHang && group.isDisplaced
-		if isOnHungEdge {
-			targets = append(targets, checkDelay(prefix+"worst delay", measured.Delay, 1, maxHungEdgeDelay))
-		} else if name != phaseEncoder && name != phaseSlow {
-			targets = append(targets, checkDelay(prefix+"worst delay", measured.Delay, 1, maxFaultDelay))
-		}
-		if isOnHungEdge && group.kind == kindParts {
-			targets = append(targets, checkedTarget{
-				fmt.Sprintf("%sone stall each at most, of %v", prefix, maxHungEdgeStall), fmt.Sprintf("%s; %d repeated", formatStalls(measured), measured.RepeatedStalls),
-				measured.RepeatedStalls+measured.EncoderStalls == 0 && measured.StallDuration.Max() <= maxHungEdgeStall,
-			})
-		} else {
-			targets = append(targets, checkNoStall(prefix, measured))
-		}
-	}
-	return targets
-}
-
-func (m *mergedRun) countExpectedVictims(phaseIndex int) (count int) {
-	name, busiest := m.plan.Phases[phaseIndex].Name, m.faults[phaseIndex].Busiest
-	switch name {
-	case phaseEncoder:
-		return 1
-	case phaseSlow:
-		return len(m.plan.listSlowHosts())
-	}
-	for _, tier := range config.ListTiers() {
-		for index, node := range m.listNodes(tier) {
-			isInBusiestZone := busiest != nil && node.Zone == busiest.Zone.Zone
-			if name == phaseZone && isInBusiestZone || name != phaseZone && index == 0 {
-				count++
-			}
-		}
-	}
-	return count
+	)
 }
 
 // checkFetches checks P7 at both ends. The receivers' count is per node, and the senders' is for the whole

@@ -53,7 +53,11 @@ type socket struct {
 func dialSocket(ctx context.Context, address string, timeout time.Duration, options Options) (*socket, error) {
 	dial := options.DialContext
 	if dial == nil {
-		dial = (&net.Dialer{Timeout: timeout, KeepAlive: -1, LocalAddr: options.SourceAddress}).DialContext
+		dialer := &net.Dialer{Timeout: timeout, KeepAlive: -1, LocalAddr: options.SourceAddress}
+		if options.SourceAddress != nil {
+			dialer.Control = deferPortSelection
+		}
+		dial = dialer.DialContext
 	}
 	connection, err := dial(ctx, "tcp", address)
 	if err != nil {

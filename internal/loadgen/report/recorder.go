@@ -33,6 +33,16 @@ func (r *Recorder) FinishReport(endTime time.Time) *Report {
 	return r.report
 }
 
+// CopyReport returns the events so far as the Report of a run that ended at endTime. More events may follow.
+func (r *Recorder) CopyReport(endTime time.Time) *Report {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	copied := New()
+	copied.Merge(r.report)
+	copied.End = endTime
+	return copied
+}
+
 // listMeasurements returns the parts of the report to which an event of edge at
 // the local time eventTime belongs. The caller holds r.mu.
 func (r *Recorder) listMeasurements(edge string, eventTime time.Time) [3]*Measurements {

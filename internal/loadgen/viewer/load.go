@@ -181,6 +181,19 @@ func (l *Load) SwitchToHighest() { l.highestOnly.Store(true) }
 // already listed, so that the slowest deliveries are not omitted.
 func (l *Load) Stop() *report.Report { return l.stopViewers(func() {}) }
 
+// StopWithin is Stop, except that after timeout it returns the events so far, with isComplete false.
+// The viewers that have not ended by then are missing from Completions.
+func (l *Load) StopWithin(timeout time.Duration) (played *report.Report, isComplete bool) {
+	stopTime, finalReports := time.Now(), make(chan *report.Report, 1)
+	go func() { finalReports <- l.Stop() }()
+	select {
+	case played = <-finalReports:
+		return played, true
+	case <-time.After(timeout):
+		return l.buildReport((*report.Recorder).CopyReport, stopTime), false
+	}
+}
+
 // StopAfterStalls is Stop, except that a viewer who is stalled because nothing new is listed waits on until ctx ends.
 // Only the next segment or EXT-X-ENDLIST shows whether the encoder or the relay has stopped.
 func (l *Load) StopAfterStalls(ctx context.Context) *report.Report {
@@ -193,12 +206,17 @@ func (l *Load) stopViewers(prepareStop func()) *report.Report {
 		l.stopTime = time.Now()
 		l.stopRunning()
 		l.viewers.Wait()
-		l.finalReport = l.recorder.FinishReport(l.stopTime)
-		if l.options.SeparateDisplaced {
-			l.finalReport.Displaced = l.displacedRecorder.FinishReport(l.stopTime)
-		}
+		l.finalReport = l.buildReport((*report.Recorder).FinishReport, l.stopTime)
 	})
 	return l.finalReport
+}
+
+func (l *Load) buildReport(readReport func(*report.Recorder, time.Time) *report.Report, endTime time.Time) *report.Report {
+	played := readReport(l.recorder, endTime)
+	if l.options.SeparateDisplaced {
+		played.Displaced = readReport(l.displacedRecorder, endTime)
+	}
+	return played
 }
 
 // awaitsStallCause reports whether a viewer whose buffer lasted until bufferEnd still waits. The Load has been stopped.

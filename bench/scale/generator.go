@@ -47,6 +47,7 @@ func (c *generateCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	relaxTimers()
 	generator, start := p.Hosts[hostIndex].Generators[c.Index], time.Unix(c.Start, 0).Add(c.ClockOffset)
 	departures, arrivals := make(chan handoff, handoffQueueLength), make(chan []byte, handoffQueueLength)
 	incidents := &incidentList{plan: p, start: time.Unix(c.Start, 0)}
@@ -92,6 +93,15 @@ func (c *generateCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return os.WriteFile(c.Output, content, 0o644)
+}
+
+// relaxTimers lets the kernel fire the timers of this process up to 1 ms late, as a node does. The Go runtime's monitor thread
+// otherwise wakes every 20 µs during a burst. Without root it has no effect.
+func relaxTimers() {
+	threads, _ := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		os.WriteFile(filepath.Join("/proc", thread.Name(), "timerslack_ns"), fmt.Append(nil, time.Millisecond.Nanoseconds()), 0)
+	}
 }
 
 // runGenerator runs the host's generator number index to its end, and merges its report into the host's.

@@ -104,7 +104,7 @@ func buildCleanResult(p *plan) *hostResult {
 		}
 	}
 	result.Faults = make([]faultRecord, len(p.Phases))
-	for index := p.findPhase(phaseSlow); index < len(p.Phases); index++ {
+	for index := p.findPhase(phasePeak) + 1; index < len(p.Phases); index++ {
 		result.Faults[index] = faultRecord{[]string{"edge-1"}, &busiestLoad{}}
 	}
 	result.Reports[kindParts].Displaced.Errors = 3

@@ -51,6 +51,8 @@ func (c *planCommand) schedulePhases(p *plan, cluster *config.Cluster) {
 			fault.Faults = drawBursts(p.Hosts, fault, random)
 		case phaseCorrelated:
 			fault.Faults = drawCrashes(cluster, fault.FaultStart, c.RestartDelay, random)
+		case phaseDemand:
+			duration += maxRecoveryTime
 		}
 		addPhase(fault, duration+max(c.Recovery, 2*faultDelay))
 	}

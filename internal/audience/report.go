@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// recentSecondCount seconds are repeated in each report, because a second's viewers are known only at their next requests.
-	recentSecondCount = 16
+	// recentSecondCount seconds are repeated in each report, because a second's viewers are known only at their next
+	// requests, and a parent may forward only one report in 5 s.
+	recentSecondCount = 21
 	// counterRetention is how long a node reports a stream's final totals, in case the origins are unreachable.
 	counterRetention = 10 * time.Minute
 )

@@ -51,12 +51,12 @@ type Counter struct {
 	mu       sync.Mutex
 	figures  audience.Figures
 	subjects *audience.SubjectTable
-	// reportedAt holds the time of the last summary that was added, by node.
-	reportedAt map[string]time.Time
+	// cursor is that of peer.Server.ListAudiences.
+	cursor uint64
 }
 
 func (s *Service) startCounter() *Counter {
-	c := &Counter{service: s, figures: audience.Figures{}, subjects: audience.NewSubjectTable(), reportedAt: map[string]time.Time{}}
+	c := &Counter{service: s, figures: audience.Figures{}, subjects: audience.NewSubjectTable()}
 	c.subjects.Limits = &s.Limits
 	c.loadFigures()
 	c.AddReports()
@@ -138,29 +138,23 @@ func (c *Counter) AddReports() {
 		}
 	}
 	decodeReports(0, c.service.options.Peers.ListFinalAudiences()...)
-	summaries := c.service.options.Peers.GetSummaries(true)
+	var summaries []peer.Summary
+	summaries, c.cursor = c.service.options.Peers.ListAudiences(c.cursor)
 	for _, summary := range summaries {
-		if !summary.ReportedAt.Equal(c.reportedAt[summary.Name]) {
-			c.reportedAt[summary.Name] = summary.ReportedAt
-			decodeReports(summary.Age, summary.FinalAudiences...)
-			decodeReports(summary.Age, summary.Audience)
-		}
+		decodeReports(summary.Age, summary.FinalAudiences...)
+		decodeReports(summary.Age, summary.Audience)
 	}
 	if c.figures.AddReports(reports, time.Now()) {
 		c.hasChanged.Store(true)
 	}
-	c.subjects.IsDeferring = c.shouldDefer(summaries)
+	c.subjects.IsDeferring = c.shouldDefer()
 	c.service.Limits.Merge(c.subjects.AddReports(reports, c.getSessionLimit, time.Now()))
 	c.shared.Store(new(c.subjects.ListShared()))
 }
 
-// shouldDefer returns audience.SubjectTable.IsDeferring. The first origin by name decides, unless another one runs
-// a release that cannot defer, whose summary lacks StartedAt.
-func (c *Counter) shouldDefer(summaries []peer.Summary) bool {
-	return slices.ContainsFunc(c.service.options.GetCluster().ListEnabledNodes(config.TierOrigin), func(origin config.Node) bool {
-		return origin.Name < c.service.options.Self.Name ||
-			slices.ContainsFunc(summaries, func(summary peer.Summary) bool { return summary.Name == origin.Name && summary.StartedAt.IsZero() })
-	})
+// shouldDefer returns audience.SubjectTable.IsDeferring. The first origin by name decides.
+func (c *Counter) shouldDefer() bool {
+	return slices.ContainsFunc(c.listOtherOrigins(), func(origin config.Node) bool { return origin.Name < c.service.options.Self.Name })
 }
 
 func (c *Counter) getSessionLimit(stream string) int {

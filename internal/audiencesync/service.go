@@ -209,13 +209,17 @@ func (s *Service) serveRevocation(writer http.ResponseWriter, request *http.Requ
 	admin.WriteJSON(writer, rules)
 }
 
-// EncodeReport returns the Audience of the node's summary.
-func (s *Service) EncodeReport() (encoded json.RawMessage) {
+// EncodeReport returns the Audience and HasSessionSamples of the node's summary.
+func (s *Service) EncodeReport() (encoded json.RawMessage, hasSamples bool) {
 	s.CountNewSessions(time.Now())
-	if report := s.GetReport(); len(report.Streams) > 0 {
+	report := s.GetReport()
+	if len(report.Streams) > 0 {
 		encoded, _ = json.Marshal(report) // A Report has only finite numbers.
 	}
-	return encoded
+	for _, stream := range report.Streams {
+		hasSamples = hasSamples || len(stream.Samples) > 0
+	}
+	return encoded, hasSamples
 }
 
 // viewerCollector exports the viewers of a tracker's last report.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -32,12 +33,10 @@ type nodeStatus struct {
 // startAdmin serves the admin port and the operators' route of the peer port.
 func (n *Node) startAdmin() error {
 	n.monitor = newMonitor(n)
-	n.peers.Handle("GET "+status.SummariesPath, []credentials.Role{credentials.RoleOperator}, func(writer http.ResponseWriter, _ *http.Request) {
-		summaries := append(n.peers.GetSummaries(true), n.buildSummary())
-		for index := range summaries {
-			summaries[index].Audience = nil // It is large, and has its own route.
-		}
-		admin.WriteJSON(writer, summaries)
+	n.peers.Handle("GET "+status.SummariesPath, []credentials.Role{credentials.RoleOperator}, func(writer http.ResponseWriter, request *http.Request) {
+		own := n.buildSummary()
+		own.Audience, own.FinalAudiences = nil, nil // They are large, and have their own route.
+		admin.WriteJSON(writer, append(n.peers.CollectSummaries(request.Context()), own))
 	})
 	server, err := admin.Serve(n.self.AdminListen, admin.NewHandler(admin.Options{
 		Gatherer:   prometheus.Gatherers{n.registry, n.monitor.scrapeRegistry},
@@ -68,17 +67,22 @@ func (n *Node) getStatus() nodeStatus {
 	return current
 }
 
-// collectSummaries returns the summaries of this node and its subtree.
-func (n *Node) collectSummaries() []peer.Summary {
-	return append(n.peers.GetSummaries(false), n.buildSummary())
+func (n *Node) buildSummaries(mode peer.SummaryMode) []peer.Summary {
+	return n.peers.BuildSummaries(n.buildSummary(), mode)
+}
+
+func (n *Node) answerQueries(ctx context.Context, conn *peer.Conn) {
+	n.peers.AnswerQueries(ctx, conn, credentials.GetNodeIdentity(n.self))
 }
 
 func (n *Node) buildSummary() peer.Summary {
-	report, _ := json.Marshal(n.buildReport()) // A Report holds only strings, integers and booleans.
-	return peer.Summary{
-		Name: n.self.Name, ReportedAt: time.Now(), StartedAt: n.startedAt, Positions: peer.BuildPositions(n.store), Status: report,
-		Audience: n.audience.EncodeReport(), FinalAudiences: n.peers.ListFinalAudiences(),
+	summary := peer.Summary{
+		Name: n.self.Name, ReportedAt: time.Now(), StartedAt: n.startedAt, Positions: peer.BuildPositions(n.store),
+		FinalAudiences: n.peers.ListFinalAudiences(),
 	}
+	summary.Status, _ = json.Marshal(n.buildReport()) // A Report holds only strings, integers and booleans.
+	summary.Audience, summary.HasSessionSamples = n.audience.EncodeReport()
+	return summary
 }
 
 // buildReport adds the values that change at once, such as the parent, to the monitor's last sample.

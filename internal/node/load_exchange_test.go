@@ -8,14 +8,30 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/delivery"
+	"github.com/segrelay/segrelay/internal/loadtable"
+	"github.com/segrelay/segrelay/internal/loadtable/loadtabletest"
 	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 // exchangeEdge is the routing state of an edge.
 type exchangeEdge struct {
-	*loadExchange
+	table  *routing.Table
 	router *routing.Router
+	node   *loadtabletest.Node
+}
+
+// exchangeParent is an origin that the edges report to. It needs no cluster file.
+type exchangeParent struct {
+	tree  loadtabletest.Tree
+	node  loadtabletest.Node
+	edges []exchangeEdge
+}
+
+func newExchangeParent() *exchangeParent {
+	parent := &exchangeParent{tree: loadtabletest.Tree{Now: time.Now()}, node: loadtabletest.Node{Name: "origin-1", Height: 3}}
+	parent.tree.Start(&parent.node, &loadtable.Table{})
+	return parent
 }
 
 // newExchangeCluster lists edge-1 and edge-2 in one zone, and edge-3 in another.
@@ -32,32 +48,26 @@ func newExchangeEdge(t *testing.T, cluster *config.Cluster, index int) exchangeE
 	testutil.Must(t, loadRoutingSettings(cluster, &settings))
 	router := routing.NewRouter(func() routing.Load { return routing.Load{JoinRoom: 100, SessionRoom: 100, IsHealthy: true} })
 	router.SetNetwork(routing.NewNetwork(append(settings.OtherEdges, settings.Self)), settings.Self.Name)
-	return exchangeEdge{newLoadExchange(cluster), router}
+	table := &routing.Table{}
+	table.SetNetwork(routing.NewNetwork(listEdges(cluster)))
+	return exchangeEdge{table, router, &loadtabletest.Node{Name: settings.Self.Name, ExchangeOwnLoad: func(now time.Time) {
+		table.SetOwnLoad(settings.Self.Name, router.GetOwnLoad(), now)
+		router.Update(table, routing.Contact{HasLiveMedia: true}, now)
+	}}}
 }
 
 // runLoadExchange passes the messages between parent and edges for 4 s. Edges that it omits are silent.
-func runLoadExchange(parent *loadExchange, edges ...exchangeEdge) {
-	for range 4 * time.Second / routing.ExchangeInterval {
-		time.Sleep(routing.ExchangeInterval)
-		parent.table.ExpireSilentEdges(time.Now())
-		digests := parent.table.BuildDigests(time.Now())
-		for _, edge := range edges {
-			edge.table.SetOwnLoad(edge.router.GetSelf().Name, edge.router.GetOwnLoad(), time.Now())
-			report, zones := edge.table.BuildReport(time.Now())
-			parent.receiveReport(loadTopic, encodeTopic(report))
-			parent.receiveReport(urlTopic, encodeTopic(edge.table.BuildURLReport(time.Now())))
-			edge.receiveDigest(zoneListTopic, encodeTopic(parent.table.BuildZoneList(time.Now())))
-			for zone, message := range parent.table.BuildURLDigests() {
-				edge.receiveDigest(formatURLTopic(zone), encodeTopic(message))
-			}
-			for _, digest := range digests {
-				if edge.receiveDigest(summaryTopic+"/"+digest.Zone, encodeTopic(digest.Summary)); slices.Contains(zones, digest.Zone) {
-					edge.receiveDigest(loadTopic+"/"+digest.Zone, encodeTopic(digest.Records))
-				}
-			}
-			edge.router.Update(&edge.table, routing.Contact{HasLiveMedia: true}, time.Now())
+func runLoadExchange(parent *exchangeParent, edges ...exchangeEdge) {
+	for _, edge := range parent.edges {
+		parent.tree.Hang(edge.node)
+	}
+	for _, edge := range edges {
+		if parent.tree.Resume(edge.node); !slices.Contains(parent.edges, edge) {
+			parent.edges, edge.node.Ranking = append(parent.edges, edge), []*loadtabletest.Node{&parent.node}
+			parent.tree.Start(edge.node, &edge.table.Reports)
 		}
 	}
+	parent.tree.Run(4 * time.Second)
 }
 
 func requireEdgeHealth(t *testing.T, observed exchangeEdge, expected bool, observers ...exchangeEdge) {
@@ -73,7 +83,7 @@ func TestDisabledEdgeStaysInTheLoadExchange(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newExchangeCluster()
 		cluster.Nodes[0].Disabled = true
-		parent, disabled, sibling, foreign := newLoadExchange(cluster), newExchangeEdge(t, cluster, 0), newExchangeEdge(t, cluster, 1), newExchangeEdge(t, cluster, 2)
+		parent, disabled, sibling, foreign := newExchangeParent(), newExchangeEdge(t, cluster, 0), newExchangeEdge(t, cluster, 1), newExchangeEdge(t, cluster, 2)
 		runLoadExchange(parent, disabled, sibling, foreign)
 		requireEdgeHealth(t, disabled, true, sibling, foreign)
 		requireEdgeHealth(t, sibling, true, disabled)
@@ -89,28 +99,23 @@ func TestDisabledEdgeStaysInTheLoadExchange(t *testing.T) {
 
 func TestEdgeWithThePreviousFileCountsARemovedOrMovedEdgeAsDown(t *testing.T) {
 	for _, isRemoved := range []bool{false, true} {
-		for _, isParentReloaded := range []bool{false, true} {
-			synctest.Test(t, func(t *testing.T) {
-				cluster := newExchangeCluster()
-				parent, changed, sibling, foreign := newLoadExchange(cluster), newExchangeEdge(t, cluster, 0), newExchangeEdge(t, cluster, 1), newExchangeEdge(t, cluster, 2)
-				runLoadExchange(parent, changed, sibling, foreign)
-				requireEdgeHealth(t, changed, true, sibling, foreign)
-				running := []exchangeEdge{sibling, foreign}
-				if cluster.Nodes[0].URL = "http://replacement.invalid"; isRemoved {
-					cluster.Nodes = cluster.Nodes[1:]
-				} else {
-					running = append(running, newExchangeEdge(t, cluster, 0))
-				}
-				if isParentReloaded {
-					parent.table.SetNetwork(routing.NewNetwork(listEdges(cluster)))
-				}
+		synctest.Test(t, func(t *testing.T) {
+			cluster := newExchangeCluster()
+			parent, changed, sibling, foreign := newExchangeParent(), newExchangeEdge(t, cluster, 0), newExchangeEdge(t, cluster, 1), newExchangeEdge(t, cluster, 2)
+			runLoadExchange(parent, changed, sibling, foreign)
+			requireEdgeHealth(t, changed, true, sibling, foreign)
+			running := []exchangeEdge{sibling, foreign}
+			if cluster.Nodes[0].URL = "http://replacement.invalid"; isRemoved {
+				cluster.Nodes = cluster.Nodes[1:]
+			} else {
+				running = append(running, newExchangeEdge(t, cluster, 0))
+			}
+			runLoadExchange(parent, running...)
+			if requireEdgeHealth(t, changed, false, sibling, foreign); !isRemoved {
+				running[0], running[1] = newExchangeEdge(t, cluster, 1), newExchangeEdge(t, cluster, 2)
 				runLoadExchange(parent, running...)
-				if requireEdgeHealth(t, changed, false, sibling, foreign); !isRemoved {
-					running[0], running[1] = newExchangeEdge(t, cluster, 1), newExchangeEdge(t, cluster, 2)
-					runLoadExchange(parent, running...)
-					requireEdgeHealth(t, changed, true, running[:2]...)
-				}
-			})
-		}
+				requireEdgeHealth(t, changed, true, running[:2]...)
+			}
+		})
 	}
 }

@@ -47,8 +47,8 @@ func (n *Node) startNeighborRole(cluster *config.Cluster) (func(local, remote ne
 	onChange := func(changed netip.Addr, isNowLocal, hasMoved bool) {
 		isLocal[changed] = isNowLocal
 		holdsAddress := func(address netip.Addr) bool { return isLocal[address] }
-		n.loads.table.SetAddressLost(n.self.Name, !slices.ContainsFunc(n.self.ListFloatingAddresses(), holdsAddress))
-		n.loads.table.SetAddressLost(other.Name, slices.ContainsFunc(other.ListFloatingAddresses(), holdsAddress))
+		n.routingTable.SetAddressLost(n.self.Name, !slices.ContainsFunc(n.self.ListFloatingAddresses(), holdsAddress))
+		n.routingTable.SetAddressLost(other.Name, slices.ContainsFunc(other.ListFloatingAddresses(), holdsAddress))
 		var misplaced status.MisplacedAddresses
 		for _, address := range n.self.ListFloatingAddresses() {
 			if isHeld, isKnown := isLocal[address]; isKnown && !isHeld {
@@ -64,8 +64,8 @@ func (n *Node) startNeighborRole(cluster *config.Cluster) (func(local, remote ne
 		if hasMoved {
 			moves.Inc()
 		}
-		if hasMoved && n.loads.hasStarted.Load() {
-			n.sendLoadReport() // The router must know before the probes make the viewers reconnect.
+		if hasMoved && n.hasViewerRole.Load() {
+			n.loads.Update() // The router must know before the probes make the viewers reconnect.
 		}
 	}
 	n.runUntilClose(func(ctx context.Context) { neighbor.ResetMovedConnections(ctx, own, replica, onChange, logger) })

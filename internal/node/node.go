@@ -20,6 +20,7 @@ import (
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/credentials"
 	"github.com/segrelay/segrelay/internal/diskstore"
+	"github.com/segrelay/segrelay/internal/loadexchange"
 	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/peeraddress"
 	"github.com/segrelay/segrelay/internal/routing"
@@ -66,14 +67,17 @@ type Node struct {
 	// misplacedAddresses is nil on a node without a neighbor.
 	misplacedAddresses atomic.Pointer[status.MisplacedAddresses]
 	// isIdleEdge is true for an edge without viewers' connections.
-	isIdleEdge atomic.Bool
-	loads      *loadExchange
-	monitor    *monitor
-	audience   *audiencesync.Service
-	access     *access.Service
+	isIdleEdge   atomic.Bool
+	loads        *loadexchange.Exchange
+	routingTable routing.Table
+	monitor      *monitor
+	audience     *audiencesync.Service
+	access       *access.Service
 
-	isDraining atomic.Bool
-	closers    []func()
+	// hasViewerRole is true once viewer is set.
+	hasViewerRole atomic.Bool
+	isDraining    atomic.Bool
+	closers       []func()
 }
 
 // Start binds the node's listeners and starts it. It returns before the node is ready.
@@ -108,10 +112,9 @@ func (n *Node) start(cluster *config.Cluster) (err error) {
 	})
 	n.startExpiry()
 	n.registerMetrics()
-	n.loads = newLoadExchange(cluster)
 	n.peers, err = peer.Listen(peer.ServerOptions{
 		Address: n.self.PeerListen, TLS: n.bundle.ServerTLS(), Store: n.store, Registerer: n.registry, Logger: n.logger,
-		OnReported: n.loads.receiveReport, OnChildLost: n.expireChild,
+		IsOrigin:            n.self.Tier == config.TierOrigin,
 		ComputeTopicDigests: func() url.Values { return n.audience.ComputeTopicDigests() },
 	})
 	if err != nil {
@@ -121,6 +124,7 @@ func (n *Node) start(cluster *config.Cluster) (err error) {
 	if err := n.startAccess(cluster); err != nil {
 		return err
 	}
+	n.loads = n.newLoadExchange(cluster)
 	n.audience = audiencesync.Start(audiencesync.Options{
 		Self: n.self, DataDirectory: n.options.DataDirectory, GetCluster: n.cluster.Load, Bundle: n.bundle, Peers: n.peers,
 		Registerer: n.registry, Logger: n.logger,
@@ -143,7 +147,8 @@ func (n *Node) start(cluster *config.Cluster) (err error) {
 	if err := n.startAdmin(); err != nil {
 		return err
 	}
-	n.startLoadExchange()
+	n.hasViewerRole.Store(true)
+	n.runUntilClose(n.loads.Run)
 	n.peers.Start(n.source)
 	if n.origin != nil {
 		n.origin.start()
@@ -186,7 +191,7 @@ func (n *Node) Reload() error {
 	n.peers.CloseRetiredConnections()
 	n.access.Reload(accessFile, time.Now())
 	applyViewerSettings()
-	n.loads.table.SetNetwork(routing.NewNetwork(listEdges(cluster)))
+	n.setRoutingNetwork(cluster)
 	n.cluster.Store(cluster)
 	if keys := config.ListRestartKeys(n.startCluster, cluster, self.Name); len(keys) > 0 {
 		n.logger.Warn("some changes apply only after a restart", "keys", keys)

@@ -62,19 +62,15 @@ func (o *originRole) setSummaryLinks(neighbors []origin.Neighbor) {
 			o.summaryLinks[target] = link
 			delete(previous, target)
 		} else if neighbor.IsOrigin {
-			o.summaryLinks[target] = peer.OpenLink(peer.LinkOptions{Address: neighbor.Address, TLS: neighbor.TLS, BuildReport: o.buildReport, OnPublished: o.node.receiveRules})
+			o.summaryLinks[target] = peer.OpenLink(peer.LinkOptions{
+				Address: neighbor.Address, TLS: neighbor.TLS, Control: o.node.peers.Control, OnConnect: o.node.answerQueries,
+				BuildReport: func() peer.Report { return peer.Report{} }, BuildSummaries: o.node.buildSummaries, OnPublished: o.node.receiveRules,
+			})
 		}
 	}
 	for _, link := range previous {
 		link.Close()
 	}
-}
-
-func (o *originRole) buildReport(withSummaries bool) peer.Report {
-	if !withSummaries {
-		return peer.Report{}
-	}
-	return peer.Report{Summaries: o.node.collectSummaries()}
 }
 
 // listOriginNeighbors returns all other enabled nodes.

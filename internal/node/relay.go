@@ -1,9 +1,11 @@
 package node
 
 import (
+	"context"
 	"encoding/json"
 
 	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/topology"
 	"github.com/segrelay/segrelay/internal/upstream"
 )
@@ -14,9 +16,15 @@ func (n *Node) newUpstream(cluster *config.Cluster) *upstream.Upstream {
 		Fetches: n.counters.fetches, Failovers: n.counters.failovers, Registerer: n.registry, Logger: n.logger,
 		OnPublished:         n.receiveTopic,
 		ComputeTopicDigests: n.audience.ComputeTopicDigests,
-		GetSummaries:        n.collectSummaries,
-		OnProgress:          n.peers.AnnounceProgress,
-		OnMargin:            n.peers.SetFailoverMargin,
+		BuildSummaries:      n.buildSummaries,
+		OnConnect: func(ctx context.Context, name string, conn *peer.Conn) {
+			go n.answerQueries(ctx, conn)
+			n.loads.ConnectParent(ctx, name, conn)
+		},
+		OnWatchesChange: n.loads.SetParents,
+		Control:         n.peers.Control,
+		OnProgress:      n.peers.AnnounceProgress,
+		OnMargin:        n.peers.SetFailoverMargin,
 		OnOriginContact: func(lacksOrigin, isUnconfirmed bool) {
 			n.audience.SetLacksOrigin(lacksOrigin)
 			n.peers.SetOriginContact(lacksOrigin, isUnconfirmed)
@@ -43,6 +51,6 @@ func (n *Node) buildUpstreamSettings(cluster *config.Cluster) upstream.Settings 
 }
 
 func (n *Node) receiveTopic(topic string, value json.RawMessage) {
-	n.loads.receiveDigest(topic, value)
+	n.loads.ReceiveTopic(topic, value)
 	n.receiveRules(topic, value)
 }

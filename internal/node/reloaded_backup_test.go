@@ -11,7 +11,7 @@ func TestBackupHasItsRunningURLUntilANewListenAddressApplies(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newExchangeCluster()
 		cluster.Nodes = cluster.Nodes[:2]
-		parent, home, backup := newLoadExchange(cluster), newExchangeEdge(t, cluster, 0), newExchangeEdge(t, cluster, 1)
+		parent, home, backup := newExchangeParent(), newExchangeEdge(t, cluster, 0), newExchangeEdge(t, cluster, 1)
 		chooseBackupURL := func() string {
 			runLoadExchange(parent, home, backup)
 			chosen, _ := home.router.ChooseBackup(home.router.GetSelf().ZoneID)
@@ -23,7 +23,6 @@ func TestBackupHasItsRunningURLUntilANewListenAddressApplies(t *testing.T) {
 		}
 		// The backup keeps its previous URL, as after a reload that changes its listen address.
 		cluster.Nodes[1].URL += ":8500"
-		parent.table.SetNetwork(routing.NewNetwork(listEdges(cluster)))
 		home.table.SetNetwork(routing.NewNetwork(listEdges(cluster)))
 		home.router.SetNetwork(routing.NewNetwork(listEdges(cluster)), cluster.Nodes[0].Name)
 		if actual := chooseBackupURL(); actual != runningURL {

@@ -3,8 +3,6 @@ package node
 import (
 	"testing"
 	"testing/synctest"
-
-	"github.com/segrelay/segrelay/internal/routing"
 )
 
 func TestEdgesWithOneFileSeeEachOtherWhateverZonesTheirParentHas(t *testing.T) {
@@ -15,7 +13,7 @@ func TestEdgesWithOneFileSeeEachOtherWhateverZonesTheirParentHas(t *testing.T) {
 				for index, zone := range zones {
 					changed.Nodes[index].Zone = zone
 				}
-				parent := newLoadExchange(previous)
+				parent := newExchangeParent()
 				edges := []exchangeEdge{newExchangeEdge(t, previous, 0), newExchangeEdge(t, previous, 1), newExchangeEdge(t, previous, 2)}
 				requireAllHealthy := func() {
 					t.Helper()
@@ -25,13 +23,9 @@ func TestEdgesWithOneFileSeeEachOtherWhateverZonesTheirParentHas(t *testing.T) {
 					}
 				}
 				requireAllHealthy()
-				parent.table.SetNetwork(routing.NewNetwork(listEdges(changed)))
-				requireAllHealthy()
 				for index := range edges {
 					edges[index] = newExchangeEdge(t, changed, index)
 				}
-				requireAllHealthy()
-				parent.table.SetNetwork(routing.NewNetwork(listEdges(previous)))
 				requireAllHealthy()
 				runLoadExchange(parent, edges[1:]...)
 				requireEdgeHealth(t, edges[0], false, edges[1:]...)

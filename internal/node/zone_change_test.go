@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/routing"
 )
 
 func TestEdgeWithThePreviousFileCountsADeadEdgeOfAChangedZoneAsDown(t *testing.T) {
@@ -20,19 +19,17 @@ func TestEdgeWithThePreviousFileCountsADeadEdgeOfAChangedZoneAsDown(t *testing.T
 			t.Run(fmt.Sprintf("%s,isEdgeReloaded=%t", change, isEdgeReloaded), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					cluster := newExchangeCluster()
-					parent, changed, sibling, foreign := newLoadExchange(cluster), newExchangeEdge(t, cluster, 0), newExchangeEdge(t, cluster, 1), newExchangeEdge(t, cluster, 2)
+					parent, changed, sibling, foreign := newExchangeParent(), newExchangeEdge(t, cluster, 0), newExchangeEdge(t, cluster, 1), newExchangeEdge(t, cluster, 2)
 					runLoadExchange(parent, changed, sibling, foreign)
 					if cluster.Nodes = edit(cluster.Nodes); isEdgeReloaded {
 						changed = newExchangeEdge(t, cluster, 0)
 					}
-					parent.table.SetNetwork(routing.NewNetwork(listEdges(cluster)))
 					runLoadExchange(parent, changed, sibling, foreign)
 					runLoadExchange(parent, sibling, foreign)
 					requireEdgeHealth(t, changed, false, sibling, foreign)
 					requireEdgeHealth(t, foreign, true, sibling)
 
 					cluster = newExchangeCluster() // The change is reverted.
-					parent.table.SetNetwork(routing.NewNetwork(listEdges(cluster)))
 					runLoadExchange(parent, newExchangeEdge(t, cluster, 0), sibling, foreign)
 					requireEdgeHealth(t, changed, true, sibling, foreign)
 				})

@@ -105,7 +105,7 @@ func TestOnlyAProvenPositionOfAnEdgeRaisesTheProgress(t *testing.T) {
 	store.Insert(f.signSegment("publisher", writerEpoch, 20))
 	store.Insert(f.signSegment("edge", standbyEpoch, 30))
 	store.Rendition("final", "720p").SkipTo(30)
-	link := peer.OpenLink(peer.LinkOptions{Address: target.address, TLS: f.bundles["edge"].ClientTLS(target.name), BuildReport: func(bool) peer.Report {
+	link := peer.OpenLink(peer.LinkOptions{Address: target.address, TLS: f.bundles["edge"].ClientTLS(target.name), BuildReport: func() peer.Report {
 		return peer.Report{Summaries: []peer.Summary{{Name: "edge", ReportedAt: time.Now(), Positions: peer.BuildPositions(store)}}}
 	}})
 	defer link.Close()

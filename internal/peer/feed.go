@@ -40,7 +40,7 @@ func (f *feed) encodeChanges(sent *feed) []byte {
 		update.Streams = update.Streams.diff(previous.Streams)
 		message.Advances = update.Streams.extractAdvances(previous.Streams)
 		if len(update.Streams)+len(message.Advances) > 0 || update.Ready != previous.Ready || update.Draining != previous.Draining ||
-			update.LacksOrigin != previous.LacksOrigin || update.ConfirmsOrigin != previous.ConfirmsOrigin ||
+			update.LacksOrigin != previous.LacksOrigin || update.ConfirmsOrigin != previous.ConfirmsOrigin || update.SummaryMode != previous.SummaryMode ||
 			update.SchedulingDelay != previous.SchedulingDelay || update.ProgressBytes != previous.ProgressBytes {
 			message.Update = &update
 		}
@@ -94,7 +94,7 @@ func (s *Server) runFeed(ctx context.Context) {
 		current := &feed{version: previous.version + 1, topics: topics, announcement: Announcement{
 			SchedulingDelay: meter.observe(dueAt, time.Now()), ProgressBytes: s.progressBytes.Load(), FailoverMargin: time.Duration(s.failoverMargin.Load()),
 			Ready: s.source.State() == cache.StateServing, Draining: s.isDraining.Load(), Streams: s.source.BuildCatalog(),
-			LacksOrigin: s.lacksOrigin.Load(), ConfirmsOrigin: !s.isOriginUnconfirmed.Load(),
+			LacksOrigin: s.lacksOrigin.Load(), ConfirmsOrigin: !s.isOriginUnconfirmed.Load(), SummaryMode: s.getSummaryMode(),
 		}}
 		current.lines = current.encodeChanges(previous)
 		s.feed.Store(current)

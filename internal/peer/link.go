@@ -24,8 +24,14 @@ type LinkOptions struct {
 	TLS     *tls.Config
 	// MaxReconnectDelay bounds the backoff between connection attempts. The default is 500 ms.
 	MaxReconnectDelay time.Duration
-	// BuildReport returns the next report, with Summaries only if withSummaries is true. It may be nil.
-	BuildReport func(withSummaries bool) Report
+	// BuildReport returns the next report. It may be nil.
+	BuildReport func() Report
+	// BuildSummaries returns its Summaries, once in each reportInterval, for a node that announces mode. It may be nil.
+	BuildSummaries func(mode SummaryMode) []Summary
+	// OnConnect runs in its own goroutine for each connection, whose end cancels ctx. It may be nil.
+	OnConnect func(ctx context.Context, conn *Conn)
+	// Control may be nil.
+	Control *ControlCounters
 	// OnChange is called after the link's state has changed. It must not block. It may be nil.
 	OnChange func()
 	// OnPublished receives each changed topic of the node. It must not block. It may be nil.
@@ -129,13 +135,16 @@ func (l *Link) watch(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	reports, pipeWriter := io.Pipe()
-	writer := &reportWriter{destination: pipeWriter}
+	writer := &reportWriter{destination: l.options.Control.wrapWriter(pipeWriter)}
 	context.AfterFunc(ctx, func() {
 		reports.Close()
 		conn.Close()
 	})
 	go l.writeReports(ctx, writer)
 	go conn.refreshRoundTripTime(ctx)
+	if l.options.OnConnect != nil {
+		go l.options.OnConnect(ctx, conn)
+	}
 
 	response, err := conn.Do(ctx, http.MethodPost, "/v1/watch?"+l.options.ComputeTopicDigests.computeDigests().Encode(), reports)
 	if err != nil {
@@ -148,7 +157,7 @@ func (l *Link) watch(ctx context.Context) error {
 	state := LinkState{Conn: conn}
 	var clock senderClock
 	l.sentAt.Store(nil)
-	err = readLines(response.Body, func(message watchLine) {
+	err = readLines(l.options.Control.wrapReader(response.Body), func(message watchLine) {
 		if message.SentAtMilliseconds != nil {
 			l.sentAt.Store(new(clock.receiveTimestamp(ctx, time.Duration(*message.SentAtMilliseconds)*time.Millisecond, conn.Ping)))
 		}
@@ -160,6 +169,9 @@ func (l *Link) watch(ctx context.Context) error {
 		state.apply(message.watchMessage)
 		if message.Announcement != nil || message.Update != nil {
 			l.publish(state)
+		}
+		if message.Announcement != nil {
+			l.SendReport() // The summaries have waited for the node's SummaryMode.
 		}
 	})
 	return fmt.Errorf("watch: %w", err)
@@ -180,7 +192,10 @@ func (l *Link) writeReports(ctx context.Context, writer io.Writer) {
 		case <-timer.C:
 		case <-l.reportDue:
 		}
-		report := l.options.BuildReport(time.Since(summariesSentAt) > reportInterval*7/8)
+		report, state := l.options.BuildReport(), l.state.Load()
+		if l.options.BuildSummaries != nil && state.Conn != nil && time.Since(summariesSentAt) > reportInterval*7/8 {
+			report.Summaries = l.options.BuildSummaries(state.Announcement.SummaryMode)
+		}
 		report.Topics, sentTopics = report.Topics.diff(sentTopics), report.Topics
 		if len(report.Summaries) > 0 {
 			summariesSentAt = time.Now()

@@ -1,6 +1,7 @@
 // Package peer is the protocol between nodes: HTTP/2 with mutual TLS, one connection per pair.
 //
 //	POST /v1/watch                                 Reports up, announcements and heartbeats down, as JSON lines.
+//	POST /v1/queries                               A Channel: queries down, and the subtree's answers up.
 //	GET  /v1/segments/{stream}/{rendition}/{msn}   Up to ?count=N consecutive frames, each as soon as the node holds it.
 //	                                               With ?after_part=, each part too, and then the segment's remainder.
 //	GET  /v1/parts/{stream}                        The parts of the open segments. Never blocks or forwards.
@@ -40,6 +41,8 @@ type Announcement struct {
 	// ConfirmsOrigin is true for an origin, and below a ready node that announces it. A node of an earlier release announces
 	// neither field, whether or not it leads to an origin.
 	ConfirmsOrigin bool `json:"confirms_origin,omitempty"`
+	// SummaryMode tells what the node needs in Report.Summaries.
+	SummaryMode SummaryMode `json:"summaries,omitempty"`
 	// Draining asks the children to move to another parent.
 	Draining bool `json:"draining,omitempty"`
 	// SchedulingDelay is how late the node's own timers have been in the last seconds, for lack of CPU time.
@@ -58,9 +61,9 @@ type Report struct {
 	IsParent bool `json:"is_parent,omitempty"`
 	// Follow lists the streams that the watched node must follow, sorted by name.
 	Follow []string `json:"follow,omitempty"`
-	// Topics are all of the watcher's topics. The link sends only their changes.
+	// Topics are all of the watcher's topics. The link sends only their changes. Only release cf66230 reads them.
 	Topics Topics `json:"topics,omitempty"`
-	// Summaries describe the watcher and its subtree. Empty means unchanged.
+	// Summaries is the result of Server.BuildSummaries. Empty means unchanged.
 	Summaries []Summary `json:"summaries,omitempty"`
 	// HasMoreSummaries is true if Summaries continue on the next line.
 	HasMoreSummaries bool `json:"more_summaries,omitempty"`

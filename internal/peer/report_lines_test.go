@@ -14,7 +14,7 @@ func TestSummariesBeyondTheLineLimitArriveInOneReport(t *testing.T) {
 		expected.Summaries = append(expected.Summaries, Summary{Name: strconv.Itoa(index), Status: status})
 	}
 	reader, writer := io.Pipe()
-	link := &Link{options: LinkOptions{BuildReport: func(bool) Report { return expected }}}
+	link := &Link{options: LinkOptions{BuildReport: func() Report { return expected }}}
 	go link.writeReports(t.Context(), writer)
 	var actual Report
 	err := readReports(reader, func(report Report) {

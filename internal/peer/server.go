@@ -42,10 +42,8 @@ type ServerOptions struct {
 	Store      *cache.Store
 	Registerer prometheus.Registerer
 	Logger     *slog.Logger
-	// OnReported receives each changed topic of a watcher. It is called concurrently, must not block, and may be nil.
-	OnReported func(topic string, value json.RawMessage)
-	// OnChildLost, if set, receives the name of a child whose watch ended while this node was its parent.
-	OnChildLost         func(name string)
+	// IsOrigin is true if the node reports to the other origin instead of a parent.
+	IsOrigin            bool
 	ComputeTopicDigests TopicDigester
 }
 
@@ -53,6 +51,8 @@ type ServerOptions struct {
 type Server struct {
 	// Arrivals receives the frames that the node is fetching, to forward them as they arrive.
 	Arrivals Arrivals
+	// Control is for the links of the node too.
+	Control *ControlCounters
 
 	startedAt time.Time
 	store     *cache.Store
@@ -65,16 +65,17 @@ type Server struct {
 	tlsConfig   *tls.Config
 	// clients maps each open net.Conn to its *clientCredential.
 	clients       sync.Map
-	onReported    func(topic string, value json.RawMessage)
-	onChildLost   func(name string)
+	isOrigin      bool
+	queries       *queryTable
 	topicDigester TopicDigester
 
 	segmentsSent prometheus.Counter
 	bytesSent    prometheus.Counter
-	controlBytes prometheus.Counter
+	watchBytes   prometheus.Counter
 
 	isDraining                       atomic.Bool
 	lacksOrigin, isOriginUnconfirmed atomic.Bool
+	needsAllSummaries                atomic.Bool
 	fetchCount                       atomic.Int64
 	progressBytes                    atomic.Int64
 	failoverMargin                   atomic.Int64
@@ -89,8 +90,9 @@ type Server struct {
 	newestWatchers map[string]*watcher // by name
 	// lostSummaries holds the last Audience of each child whose watch has ended, with that time as ReportedAt.
 	lostSummaries []Summary
-	// All watchers receive topics, and only those that subscribe receive subscriberTopics.
-	topics, subscriberTopics Topics
+	// batchSequence is the sequence of the newest summaryBatch, and forwardedSequence its value at the last takeAudienceStubs.
+	batchSequence, forwardedSequence uint64
+	topics                           Topics
 }
 
 // bindAddress returns a listener at address, and its socket. address may overlap that of overlapped, unless that is nil.
@@ -128,12 +130,13 @@ func Listen(options ServerOptions) (*Server, error) {
 	s := &Server{
 		startedAt: time.Now(), store: options.Store, mux: http.NewServeMux(), listener: socket, rawListener: raw,
 		refreshDue: make(chan struct{}, 1), watchers: map[*watcher]struct{}{}, newestWatchers: map[string]*watcher{},
-		stop: func() {}, tlsConfig: options.TLS, onReported: options.OnReported, onChildLost: options.OnChildLost, topicDigester: options.ComputeTopicDigests,
+		stop: func() {}, tlsConfig: options.TLS, isOrigin: options.IsOrigin, topicDigester: options.ComputeTopicDigests,
+		Control: newControlCounters(metrics), queries: newQueryTable(),
 		segmentsSent: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "segrelay_peer_segments_sent_total", Help: "Segment bodies that this node began to send to other nodes."}),
 		bytesSent: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "segrelay_peer_segment_bytes_sent_total", Help: "Bytes of segments sent to other nodes."}),
-		controlBytes: metrics.NewCounter(prometheus.CounterOpts{
+		watchBytes: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "segrelay_peer_watch_bytes_total", Help: "Bytes of the watches that other nodes hold on this node, in both directions."}),
 	}
 	s.server = &http.Server{
@@ -143,6 +146,7 @@ func Listen(options ServerOptions) (*Server, error) {
 	}
 	s.server.HTTP2.MaxEncoderHeaderTableSize = listener.HTTP2EncoderTableSize
 	s.Handle("POST /v1/watch", NodeRoles, s.serveWatch)
+	s.HandleChannel(queryPath, s.queries.serveQueries)
 	s.Handle("GET /v1/segments/{stream}/{rendition}/{msn}", NodeRoles, s.serveSegments)
 	s.Handle("GET /v1/held/{stream}/{rendition}/{file}", NodeRoles, s.serveHeld)
 	s.Handle("GET /v1/parts/{stream}", NodeRoles, s.serveOpenParts)

@@ -8,11 +8,11 @@ import (
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
-// Summary is one node's state. It travels up the tree to the origins about once a second.
+// Summary is one node's state. Its parent gets it about once a second: see subtree.go.
 type Summary struct {
 	Name string `json:"name"`
 	// ReportedAt is the node's own clock. It orders two summaries of the same node.
-	ReportedAt time.Time `json:"reported_at"`
+	ReportedAt time.Time `json:"reported_at,omitzero"`
 	// StartedAt is on the same clock, and identifies the process.
 	StartedAt time.Time `json:"started_at,omitzero"`
 	// IsDuplicated is true if another process reports under Name at the same time.
@@ -25,9 +25,13 @@ type Summary struct {
 	Status json.RawMessage `json:"status,omitempty"`
 	// Audience is the node's audience.Report, which only the origins decode.
 	Audience json.RawMessage `json:"audience,omitempty"`
+	// HasSessionSamples is true if Audience has samples, which the next one does not repeat.
+	HasSessionSamples bool `json:"session_samples,omitempty"`
 	// FinalAudiences is the result of Server.ListFinalAudiences.
 	FinalAudiences []json.RawMessage `json:"final_audiences,omitempty"`
 }
+
+func (s Summary) hasAudience() bool { return s.Audience != nil || len(s.FinalAudiences) > 0 }
 
 // Merge returns the newer of s and other, which have the same Name. s may be the zero value.
 func (s Summary) Merge(other Summary) Summary {
@@ -52,6 +56,16 @@ type Position struct {
 	Epoch                 segment.Epoch `json:"epoch"`
 	// MSNs holds each rendition's head, because the renditions' numbers drift apart.
 	MSNs map[string]uint64 `json:"msns,omitempty"`
+}
+
+// isAheadOf reports whether any value of p exceeds that of other.
+func (p Position) isAheadOf(other Position) bool {
+	for rendition, msn := range p.MSNs {
+		if otherMSN, isHeld := other.MSNs[rendition]; !isHeld || msn > otherMSN {
+			return true
+		}
+	}
+	return p.MSN > other.MSN || p.DiscontinuitySequence > other.DiscontinuitySequence || p.Epoch.Compare(other.Epoch) > 0
 }
 
 // BuildPositions returns the position of each stream in store.

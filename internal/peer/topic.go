@@ -14,10 +14,6 @@ import (
 // connection, and travels one hop. A Topics is immutable once it has been handed over.
 type Topics map[string]json.RawMessage
 
-// SubscriptionTopic is the watcher's topic that lists, as a JSON array, the names of the topics that it receives from
-// Server.PublishToSubscribers.
-const SubscriptionTopic = "subscriptions"
-
 // CompletenessTopic is false while a node's other topics may lack state that it is still collecting. A link passes it
 // on after the other topics of its message, and as true if the first message lacks it.
 const CompletenessTopic = "complete"
@@ -98,31 +94,4 @@ func (s *Server) PublishAll(changes Topics) {
 	defer s.mu.Unlock()
 	s.topics = s.topics.apply(changes)
 	s.Refresh()
-}
-
-// PublishToSubscribers is Publish for the watchers whose SubscriptionTopic lists topic.
-func (s *Server) PublishToSubscribers(topic string, value json.RawMessage) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.subscriberTopics = s.subscriberTopics.apply(Topics{topic: value})
-	s.Refresh()
-}
-
-// encodeSubscribedTopics returns the line with the topics that w subscribes to and has not received, or nil.
-func (s *Server) encodeSubscribedTopics(w *watcher) []byte {
-	s.mu.Lock()
-	topics := Topics{}
-	for _, name := range w.subscriptions {
-		if value := s.subscriberTopics[name]; value != nil {
-			topics[name] = value
-		}
-	}
-	changes := topics.diff(w.sentTopics)
-	w.sentTopics = topics
-	s.mu.Unlock()
-	if changes == nil {
-		return nil
-	}
-	line, _ := json.Marshal(watchMessage{Topics: changes}) // The values are valid JSON.
-	return append(line, '\n')
 }

@@ -25,16 +25,3 @@ func TestTopicChangesReproduceTheSendersTopics(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlySubscribersReceiveATopicAndOnlyWhenItChanges(t *testing.T) {
-	server, subscriber, other := &Server{}, &watcher{}, &watcher{}
-	server.recordReport(subscriber, Report{Topics: Topics{SubscriptionTopic: json.RawMessage(`["a"]`)}})
-	server.recordReport(subscriber, Report{}) // A later report omits the unchanged subscriptions.
-	server.PublishToSubscribers("b", json.RawMessage("1"))
-	for _, step := range [][2]string{{"1", `{"topics":{"a":1}}` + "\n"}, {"1", ""}, {"2", `{"topics":{"a":2}}` + "\n"}} {
-		server.PublishToSubscribers("a", json.RawMessage(step[0]))
-		if actual := string(server.encodeSubscribedTopics(subscriber)); actual != step[1] || server.encodeSubscribedTopics(other) != nil {
-			t.Errorf("value %s: expected the line %q for the subscriber alone, got %q", step[0], step[1], actual)
-		}
-	}
-}

@@ -1,34 +1,25 @@
 package peer
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
-	"io"
-	"maps"
 	"net/http"
 	"slices"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/segrelay/segrelay/internal/credentials"
 	"github.com/segrelay/segrelay/internal/wakeup"
 )
 
-const summaryTimeout = 3 * time.Second
-
 // watcher is one open watch. Server.mu guards its fields.
 type watcher struct {
-	identity    credentials.Identity
-	report      Report
-	reportedAt  time.Time
-	summaries   []Summary
-	summariesAt time.Time
-	// subscriptions is the value of SubscriptionTopic, and sentTopics holds what the watcher has received of those topics.
-	subscriptions []string
-	sentTopics    Topics
+	identity   credentials.Identity
+	report     Report
+	reportedAt time.Time
+	// batches holds the summaries of the last reports, the newest last.
+	batches []summaryBatch
+	// audienceForwardedAt is when takeAudienceStubs last returned one of them.
+	audienceForwardedAt time.Time
 }
 
 // Refresh announces a change that did not come through the store.
@@ -57,34 +48,6 @@ func (s *Server) isParentOf(name, stream string) bool {
 	return w.report.IsParent && isFollowed
 }
 
-// GetSummaries returns the newest summary of each node below this one, sorted by name. With
-// includeOrigins it adds what other origins reported, which must not be reported onwards.
-func (s *Server) GetSummaries(includeOrigins bool) []Summary {
-	newest := map[string]Summary{}
-	s.forEachWatcher(func(w *watcher) {
-		if time.Since(w.summariesAt) > summaryTimeout || w.identity.Role == credentials.RoleOrigin && !includeOrigins {
-			return
-		}
-		for _, summary := range w.summaries {
-			summary.Age += time.Since(w.summariesAt)
-			newest[summary.Name] = newest[summary.Name].Merge(summary)
-		}
-	})
-	return slices.SortedFunc(maps.Values(newest), func(a, b Summary) int { return cmp.Compare(a.Name, b.Name) })
-}
-
-// ListFinalAudiences returns the last Summary.Audience of each child that was lost within summaryTimeout. It may not have
-// been passed on yet, and GetSummaries omits it, because the absence of a summary shows that a node is down.
-func (s *Server) ListFinalAudiences() (audiences []json.RawMessage) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.lostSummaries = slices.DeleteFunc(s.lostSummaries, func(lost Summary) bool { return time.Since(lost.ReportedAt) > summaryTimeout })
-	for _, lost := range s.lostSummaries {
-		audiences = append(audiences, lost.Audience)
-	}
-	return audiences
-}
-
 func (s *Server) forEachWatcher(visit func(*watcher)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -104,19 +67,11 @@ func (s *Server) serveWatch(w http.ResponseWriter, r *http.Request) {
 	defer func() {
 		s.mu.Lock()
 		delete(s.watchers, self)
-		for _, summary := range self.summaries {
-			if summary.Name == identity.Name && summary.Audience != nil {
-				s.lostSummaries = append(s.lostSummaries, Summary{ReportedAt: time.Now(), Audience: summary.Audience})
-			}
-		}
-		isNewest, wasChild := s.newestWatchers[identity.Name] == self, self.report.IsParent
-		if isNewest {
+		s.recordLostWatcher(self)
+		if s.newestWatchers[identity.Name] == self {
 			delete(s.newestWatchers, identity.Name)
 		}
 		s.mu.Unlock()
-		if isNewest && wasChild && s.onChildLost != nil {
-			s.onChildLost(identity.Name)
-		}
 		s.Refresh()
 	}()
 
@@ -124,7 +79,7 @@ func (s *Server) serveWatch(w http.ResponseWriter, r *http.Request) {
 	defer cancel()
 	go func() {
 		defer cancel()
-		_ = readReports(&countingReader{r.Body, s.controlBytes}, func(report Report) { s.recordReport(self, report) })
+		_ = readReports(&countingReader{s.Control.wrapReader(r.Body), s.watchBytes}, func(report Report) { s.recordReport(self, report) })
 	}()
 
 	w.Header().Set("Content-Type", "application/jsonl")
@@ -144,12 +99,13 @@ func (s *Server) serveWatch(w http.ResponseWriter, r *http.Request) {
 		if sent == nil {
 			sending.topics = current.topics.omitEqualGroups(s.topicDigester.computeDigests(), r.URL.Query())
 		}
-		count, err := fmt.Fprintf(w, "%s%s%s", formatTimestamp(time.Since(startedAt)), sending.getLines(sent), s.encodeSubscribedTopics(self))
+		count, err := fmt.Fprintf(w, "%s%s", formatTimestamp(time.Since(startedAt)), sending.getLines(sent))
 		sent = current
 		if err != nil || controller.Flush() != nil {
 			return
 		}
-		s.controlBytes.Add(float64(count))
+		s.watchBytes.Add(float64(count))
+		s.Control.countSent(count)
 	}
 }
 
@@ -157,25 +113,10 @@ func (s *Server) recordReport(w *watcher, report Report) {
 	for _, stream := range report.Follow {
 		s.source.Follow(stream)
 	}
-	defer report.Topics.notify(s.onReported)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	w.report, w.reportedAt = report, time.Now()
-	if value := report.Topics[SubscriptionTopic]; value != nil && json.Unmarshal(value, &w.subscriptions) == nil {
-		s.Refresh()
-	}
 	if len(report.Summaries) > 0 {
-		w.summaries, w.summariesAt = report.Summaries, w.reportedAt
+		s.recordSummaries(w, report.Summaries, w.reportedAt)
 	}
-}
-
-type countingReader struct {
-	reader  io.Reader
-	counter prometheus.Counter
-}
-
-func (r *countingReader) Read(buffer []byte) (int, error) {
-	count, err := r.reader.Read(buffer)
-	r.counter.Add(float64(count))
-	return count, err
 }

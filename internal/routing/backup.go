@@ -57,16 +57,16 @@ func (r *Router) ChooseBackup(homeZone ZoneID) (Edge, bool) {
 			}
 		}
 	}
-	if running := s.listEdgesAtRunningURLs(); len(running) > 0 {
+	if running := s.listEdgesAtRunningURLs(groups); len(running) > 0 {
 		best = running
 	}
 	return s.describeEdge(best[int(r.backupTurn.Add(1))%len(best)]), true
 }
 
-// listEdgesAtRunningURLs returns the enabled edges in s.runningURLs that do not share this edge's URL, by ID.
-func (s *snapshot) listEdgesAtRunningURLs() (edges []*Edge) {
-	for _, id := range slices.Sorted(maps.Keys(s.runningURLs)) {
-		if edge := s.edgesByID[id]; edge != nil && edge != s.self && s.runningURLs[id] != s.self.URL {
+// listEdgesAtRunningURLs returns the healthy edges among groups that run at neither the URL of the cluster file nor this edge's.
+func (s *snapshot) listEdgesAtRunningURLs(groups [][]*Edge) (edges []*Edge) {
+	for _, edge := range slices.Concat(groups...) {
+		if url := s.describeEdge(edge).URL; url != edge.URL && url != s.self.URL {
 			edges = append(edges, edge)
 		}
 	}

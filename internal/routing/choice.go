@@ -28,14 +28,24 @@ func (r *Router) rankZones(s *snapshot, getRank func(*zoneView) (rank, room int)
 }
 
 // chooseEdge returns the better of two random other edges of z that isEligible accepts, or nil if there is none.
-func (r *Router) chooseEdge(s *snapshot, z *zone, isEligible func(*Edge, Load) bool) (best *Edge) {
+// It prefers those whose loads are exact.
+func (r *Router) chooseEdge(s *snapshot, z *zone, isEligible func(*Edge, Load) bool) *Edge {
+	if z == s.self.zone && len(s.sample) < len(z.edges)-1 {
+		if best := r.chooseAmong(s, s.sample, isEligible); best != nil {
+			return best
+		}
+	}
+	return r.chooseAmong(s, z.edges, isEligible)
+}
+
+func (r *Router) chooseAmong(s *snapshot, edges []*Edge, isEligible func(*Edge, Load) bool) (best *Edge) {
 	for range 2 {
 		// Consecutive edges of a scan would favour those after a run of ineligible ones, so random draws come first.
-		for attempt, index := 0, 0; attempt < 2*len(z.edges); attempt++ {
-			if index = (index + 1) % len(z.edges); attempt < len(z.edges) {
-				index = r.drawIndex(len(z.edges))
+		for attempt, index := 0, 0; attempt < 2*len(edges); attempt++ {
+			if index = (index + 1) % len(edges); attempt < len(edges) {
+				index = r.drawIndex(len(edges))
 			}
-			if edge := z.edges[index]; edge != s.self && edge != best && isEligible(edge, s.getLoad(edge)) {
+			if edge := edges[index]; edge != s.self && edge != best && isEligible(edge, s.getLoad(edge)) {
 				if best == nil || s.isBetter(edge, best) {
 					best = edge
 				}
@@ -60,7 +70,7 @@ func (s *snapshot) estimateFill(edge *Edge) float64 {
 		return 0
 	}
 	load := s.loads[edge.index]
-	return float64(load.Viewers+int(s.sentCounts[edge.index].Load())+1) / float64(load.getJoinLimit())
+	return float64(load.Viewers+int(s.sentCounts[edge.index].Load())+1) / float64(load.GetJoinLimit())
 }
 
 // sendViewer counts a viewer on target, and returns the redirect of its request, which came through via.

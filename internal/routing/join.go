@@ -114,7 +114,7 @@ func (s *snapshot) isGoodChoice(own Load, other *Edge, via Via) bool {
 	if len(via) == 0 {
 		viewerCount = max(viewerCount, own.Viewers)
 	}
-	return float64(viewerCount)/float64(own.getJoinLimit()) <= localFillRatio*s.estimateFill(other)
+	return float64(viewerCount)/float64(own.GetJoinLimit()) <= localFillRatio*s.estimateFill(other)
 }
 
 // findEdge returns the edge with the given ID, or this edge if there is none.

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"encoding/binary"
 	"math"
 	"time"
 
@@ -22,16 +23,32 @@ const (
 func (t *Table) SetOwnReserve(name string, reserve admission.Resources, now time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	edge := t.network.edgesByName[name]
-	if edge == nil || len(t.network.edgesByID) > maxReserveReporterCount {
+	hasDrifted := func(a, b float64) bool { return max(a, b) > maxReserveDriftRatio*min(a, b) }
+	state := t.ownStates[name]
+	if len(t.network.edgesByID) > maxReserveReporterCount {
 		return
 	}
-	hasDrifted := func(a, b float64) bool { return max(a, b) > maxReserveDriftRatio*min(a, b) }
-	record := t.urlRecords[edge.ID]
-	if stored := record.reserve; hasDrifted(stored.ViewerCount, reserve.ViewerCount) || hasDrifted(stored.ByteRate, reserve.ByteRate) || hasDrifted(stored.WorkRate, reserve.WorkRate) {
-		record.version, record.reserve = max(uint64(now.UnixMilli()), record.version+1), reserve
-		t.setURLRecord(edge.ID, record)
+	if stored := state.reserve; hasDrifted(stored.ViewerCount, reserve.ViewerCount) || hasDrifted(stored.ByteRate, reserve.ByteRate) || hasDrifted(stored.WorkRate, reserve.WorkRate) {
+		state.reserve = reserve
+		t.reportOwnState(name, state, now)
 	}
+}
+
+// encodeReserve returns the loadtable.Registration.Details that carry reserve.
+func encodeReserve(reserve admission.Resources) string {
+	if reserve == (admission.Resources{}) {
+		return ""
+	}
+	encoded, _ := binary.Append(nil, binary.BigEndian, [...]float32{float32(reserve.ViewerCount), float32(reserve.ByteRate), float32(reserve.WorkRate)})
+	return string(encoded)
+}
+
+// getReserve returns the reserve that the edge with id reports, or the zero value.
+func (v tableView) getReserve(id EdgeID) admission.Resources {
+	var amounts [3]float32
+	running, _ := v.FindMember(id)
+	_, _ = binary.Decode([]byte(running.Details), binary.BigEndian, &amounts) // Details without a reserve leave the zeros.
+	return admission.Resources{ViewerCount: float64(amounts[0]), ByteRate: float64(amounts[1]), WorkRate: float64(amounts[2])}
 }
 
 // SetViewerDemand sets the resources of one of this edge's viewers, for the next Update.
@@ -42,9 +59,9 @@ func (r *Router) SetViewerDemand(demand admission.Resources) {
 }
 
 // computeCoveredCount returns how many viewers with demand the other edges of s could take over, or 0 if that is unknown.
-// It is unknown while another edge has failed, is slow or knows of no limit. The caller holds t.mu.
-func (t *Table) computeCoveredCount(s *snapshot, demand admission.Resources) int {
-	if len(s.edgesByID) == 1 || len(t.network.edgesByID) > maxReserveReporterCount {
+// It is unknown while another edge has failed, is slow or knows of no limit.
+func (s *snapshot) computeCoveredCount(demand admission.Resources) int {
+	if len(s.edgesByID) == 1 || len(s.listed.edgesByID) > maxReserveReporterCount {
 		return 0
 	}
 	reserveCount := 0.0
@@ -52,7 +69,7 @@ func (t *Table) computeCoveredCount(s *snapshot, demand admission.Resources) int
 		if edge == s.self {
 			continue
 		}
-		load, reserve := s.getLoad(edge), t.urlRecords[edge.ID].reserve
+		load, reserve := s.getLoad(edge), s.getReserve(edge.ID)
 		if !edge.HasMeasuredSize || !load.IsHealthy || load.IsSlow || reserve == (admission.Resources{}) {
 			return 0
 		}

@@ -58,7 +58,7 @@ func TestLargeEdgeAdmitsOnlyWhatTheOthersCanTakeOver(t *testing.T) {
 
 func TestLargeEdgeAdmitsOnlyWhatAnotherZoneCanTakeOver(t *testing.T) {
 	n := newUnequalNetwork(Load{Viewers: 15, JoinRoom: 5, SessionRoom: 25, IsHealthy: true}, describeLinkReserve(20), true, "a", "b", "b")
-	if limit := n.routers["0"].GetOwnLoad().getJoinLimit(); limit != 50 {
+	if limit := n.routers["0"].GetOwnLoad().GetJoinLimit(); limit != 50 {
 		t.Errorf("expected a join limit of 50, got %d", limit)
 	}
 }
@@ -68,7 +68,7 @@ func TestLargeEdgeAdmitsOnlyWhatAnIdleEdgeCanTakeOver(t *testing.T) {
 	reserve := admission.NewController(admission.Limits{IsMeasured: true, ReserveRatio: 1}).GetReserve()
 	n := newUnequalNetwork(Load{JoinRoom: minAssumedRoom, SessionRoom: minAssumedRoom, IsHealthy: true}, reserve, true, "a", "a")
 	var violation error
-	if limit := n.routers["0"].GetOwnLoad().getJoinLimit(); limit == 140 {
+	if limit := n.routers["0"].GetOwnLoad().GetJoinLimit(); limit == 140 {
 		violation = fmt.Errorf("expected a join limit that depends on the idle edge, got the edge's own, %d", limit)
 	}
 	testutil.ExpectFailure(t, "N168", violation)
@@ -76,16 +76,12 @@ func TestLargeEdgeAdmitsOnlyWhatAnIdleEdgeCanTakeOver(t *testing.T) {
 
 func TestReserveTravelsWithTheURL(t *testing.T) {
 	n := newUnequalNetwork(Load{IsHealthy: true}, describeLinkReserve(40), true, "a", "b")
-	var child Table
-	child.SetNetwork(NewNetwork(n.edges))
 	for _, expectedCount := range []float64{40, 80} {
 		n.table.SetOwnReserve("1", describeLinkReserve(expectedCount), n.now)
 		n.table.SetOwnReserve("1", describeLinkReserve(expectedCount+1), n.now) // This change is too small to report.
-		for _, message := range n.table.BuildURLDigests() {
-			child.MergeURLs(message)
-		}
-		if actual := child.urlRecords[hashEdgeName("1")]; actual.reserve != describeLinkReserve(expectedCount) || actual.url != "1" {
-			t.Errorf("expected the URL 1 and a reserve for %v viewers, got %+v", expectedCount, actual)
+		view := n.table.getView(n.now)
+		if running, _ := view.FindMember(hashEdgeName("1")); view.getReserve(hashEdgeName("1")) != describeLinkReserve(expectedCount) || running.URL != "1" {
+			t.Errorf("expected the URL 1 and a reserve for %v viewers, got %+v", expectedCount, running)
 		}
 	}
 }

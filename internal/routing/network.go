@@ -1,8 +1,8 @@
 // Package routing decides which edge a viewer uses. It does no I/O and reads no clock: callers pass
 // events and the time.
 //
-// A Table on every node carries each edge's Load to the other edges of its zone, and one summary of each zone
-// to all edges. A Router chooses from a snapshot of them. The figures are about half a second old, so a choice
+// Package loadtable tells each edge the health of all others, the totals of each zone and a sample of its own zone's
+// loads. A Router chooses from a snapshot of them. The figures are about half a second old, so a choice
 // is only a proposal: the chosen edge admits the viewer or forwards it (see Via).
 // docs/routing.md states the model, and journal/design/capacity/routing-by-zone.md compares the alternatives.
 package routing
@@ -13,10 +13,12 @@ import (
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/segrelay/segrelay/internal/loadtable"
 )
 
 // EdgeID identifies an edge in a session token and in a Table. Zero is no edge.
-type EdgeID uint32
+type EdgeID = loadtable.EdgeID
 
 // ZoneID identifies a zone in a session token.
 type ZoneID uint16

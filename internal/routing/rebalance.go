@@ -10,10 +10,10 @@ func (s *snapshot) hasLostCapacity(own Load) bool {
 	others := s.views[s.self.zone.index].zoneTotals
 	meanViewerCount := s.meanJoinLimit - others.joinRoom/max(others.healthyCount, 1)
 	own.JoinRoom += max(own.Viewers-meanViewerCount, 0)
-	return own.computeBusyUse() > max(others.computeBusyUse(), 0)+rebalanceMargin
+	return computeBusyUse(own) > max(others.computeBusyUse(), 0)+rebalanceMargin
 }
 
-func (l Load) computeBusyUse() float64 {
+func computeBusyUse(l Load) float64 {
 	return zoneTotals{joinRoom: l.JoinRoom, busyRange: l.BusyRange}.computeBusyUse()
 }
 
@@ -30,7 +30,7 @@ func (r *Router) Rebalance(session Session, reload Reload, now time.Time) (Hop, 
 	}
 	maxUse, alternate := max(s.views[s.self.zone.index].computeBusyUse(), 0), s.findAlternate(session)
 	target := r.chooseEdge(s, s.self.zone, func(edge *Edge, load Load) bool {
-		return s.hasSlack(edge) && load.SessionRoom > 0 && load.computeBusyUse() <= maxUse && edge.Host != s.self.Host && edge.Host != alternate.Host && edge.URL != s.self.URL
+		return s.hasSlack(edge) && load.SessionRoom > 0 && computeBusyUse(load) <= maxUse && edge.Host != s.self.Host && edge.Host != alternate.Host && edge.URL != s.self.URL
 	})
 	if target == nil {
 		return Hop{}, false

@@ -24,8 +24,8 @@ const (
 // zoneView is a zone in a snapshot.
 type zoneView struct {
 	*zone
-	// summary has only the totals for the router's own zone, and those exclude the router's own edge.
-	summary
+	// zoneTotals exclude the router's own edge.
+	zoneTotals
 	// isBusy is true if the zone passes its joins to emptier siblings. spareRoom is the part of its join room that
 	// returning sessions may take, which ends well before that.
 	isBusy    bool
@@ -39,6 +39,7 @@ type zoneView struct {
 // snapshot is what a Router knows at one time. Only its atomic counters change.
 type snapshot struct {
 	*Network
+	tableView
 	self    *Edge
 	takenAt time.Time
 	// listBackups returns the result of rankBackups.
@@ -53,10 +54,8 @@ type snapshot struct {
 	carriedCounts []int
 	// disabledEdges holds those that the table lists. They are in no zone of the snapshot, so nothing chooses them.
 	disabledEdges map[EdgeID]disabledEdge
-	// isAtOtherURL is the result of listEdgesAtOtherURLs. Those edges count as down.
-	isAtOtherURL map[EdgeID]bool
-	// runningURLs is the result of listRunningURLs.
-	runningURLs map[EdgeID]string
+	// sample lists the other edges of this zone whose loads are exact.
+	sample []*Edge
 	// rebalanceBudget is the number of sessions that Rebalance may still move before the next snapshot.
 	rebalanceBudget atomic.Int32
 	// network has the sums over all other edges.
@@ -65,8 +64,8 @@ type snapshot struct {
 	meanJoinLimit int
 	// coveredCount is the result of computeCoveredCount.
 	coveredCount int
-	// digestAt is the time of the last digest, and foreignReportAt that of the last summary of another zone with healthy edges.
-	digestAt, foreignReportAt time.Time
+	// foreignReportAt is the time of the last report of another zone with healthy edges.
+	foreignReportAt time.Time
 	// onTimeAt is the time of the last update at which this edge was healthy and not slow.
 	onTimeAt time.Time
 	// loadingUntil ends the wait for the first digest since this edge started or was not healthy.
@@ -125,37 +124,33 @@ func (r *Router) SetNetwork(network *Network, selfName string) {
 
 // buildSnapshot returns the table's figures for the edges of network, which differ from its own during a reload.
 func (t *Table) buildSnapshot(network *Network, self *Edge, viewerDemand admission.Resources, now time.Time) *snapshot {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	edgeCount, limitSum := len(self.zone.edges), 0
+	edgeCount := len(self.zone.edges)
 	s := &snapshot{
-		Network: network, self: self, takenAt: now, views: make([]zoneView, len(network.zones)),
+		Network: network, tableView: t.getView(now), self: self, takenAt: now, views: make([]zoneView, len(network.zones)),
 		loads: make([]Load, edgeCount), sentCounts: make([]atomic.Int32, edgeCount), carriedCounts: make([]int, edgeCount),
-		isAtOtherURL: t.listEdgesAtOtherURLs(), runningURLs: t.listRunningURLs(now),
+		disabledEdges: map[EdgeID]disabledEdge{},
 	}
-	own := &s.views[self.zone.index]
 	for index, edge := range self.zone.edges {
-		if known := t.network.edgesByID[edge.ID]; known != nil && edge != self && !s.isAtOtherURL[edge.ID] {
-			s.loads[index] = t.getEntry(known).getLoad(now)
-			if own.addLoad(s.loads[index]); s.loads[index].IsHealthy {
-				limitSum += s.loads[index].getJoinLimit()
-			}
+		if edge != self {
+			s.loads[index], _ = s.getEdgeLoad(edge)
 		}
 	}
 	for index, z := range network.zones {
-		view, known := &s.views[index], t.network.zonesByName[z.name]
-		if view.zone = z; view != own && known != nil && t.refreshSummary(known, now).summary != nil {
-			entry := &t.zones[known.index]
-			view.summary = *entry.summary
-			if view.joinRoom = expireDeficit(view.joinRoom, entry.summarizedAt, now); view.healthyCount > 0 && entry.summarizedAt.After(s.foreignReportAt) {
-				s.foreignReportAt = entry.summarizedAt
-			}
+		view, totals := &s.views[index], s.GetTotals(z.name)
+		if view.zone = z; z == self.zone {
+			totals, s.sample = s.sumOtherEdges(network, self)
+			s.meanJoinLimit = (totals.Viewers + totals.JoinRoom) / max(totals.HealthyCount, 1)
+		} else if updatedAt := s.GetUpdateTime(z.name); totals.HealthyCount > 0 && updatedAt.After(s.foreignReportAt) {
+			s.foreignReportAt = updatedAt
 		}
-		s.network = zoneTotals{joinRoom: s.network.joinRoom + view.joinRoom, healthyCount: s.network.healthyCount + view.healthyCount, slowCount: s.network.slowCount + view.slowCount}
+		view.addTotals(totals)
+		s.network.addTotals(totals)
 	}
-	s.disabledEdges = t.listDisabledEdges(self, now)
-	s.coveredCount = t.computeCoveredCount(s, viewerDemand)
-	s.meanJoinLimit, s.digestAt = limitSum/max(own.healthyCount, 1), t.digestAt
+	for _, edge := range s.listed.disabled {
+		running, _ := s.FindMember(edge.ID)
+		s.disabledEdges[edge.ID] = disabledEdge{edge, running.IsHealthy}
+	}
+	s.coveredCount = s.computeCoveredCount(viewerDemand)
 	return s
 }
 
@@ -165,37 +160,20 @@ type disabledEdge struct {
 	isHealthy bool
 }
 
-// listDisabledEdges returns the disabled edges as self sees them. The caller holds t.mu.
-func (t *Table) listDisabledEdges(self *Edge, now time.Time) map[EdgeID]disabledEdge {
-	edges := map[EdgeID]disabledEdge{}
-	for _, edge := range t.network.disabled {
-		var load Load
-		if edge.Zone == self.Zone {
-			load = t.getEntry(edge).load
-		} else if summary := t.refreshSummary(edge.zone, now).summary; summary != nil {
-			load = summary.getLoad(edge.ID)
-		}
-		edges[edge.ID] = disabledEdge{edge, load.IsHealthy}
-	}
-	return edges
-}
-
 // getLoad returns the reported load of another edge.
 func (s *snapshot) getLoad(edge *Edge) Load {
 	if edge.zone == s.self.zone {
 		return s.loads[edge.index]
 	}
-	if s.isAtOtherURL[edge.ID] {
-		return Load{}
-	}
-	return s.views[edge.zone.index].getLoad(edge.ID)
+	load, _ := s.getEdgeLoad(edge)
+	return load
 }
 
 // GetOwnLoad returns the load that this edge reports. A session that has just left still counts against JoinRoom.
 // Otherwise it would be in no report for a moment, and a join would take its room.
 func (r *Router) GetOwnLoad() Load {
 	load := r.getRawLoad()
-	if load.getJoinLimit() > math.MaxUint16 {
+	if load.GetJoinLimit() > math.MaxUint16 {
 		// An unlimited room would draw every join of the zone, and cancel any deficit of its reserve.
 		s := r.current.Load()
 		view := &s.views[s.self.zone.index]
@@ -205,7 +183,7 @@ func (r *Router) GetOwnLoad() Load {
 	load.JoinRoom = r.LimitJoinRoom(load)
 	departureCount := int(r.departureCounts[0].Load() + r.departureCounts[1].Load())
 	load.Viewers, load.JoinRoom = load.Viewers+departureCount, load.JoinRoom-departureCount
-	return load.getUsableLoad()
+	return load.GetUsableLoad()
 }
 
 // Update takes a new snapshot of table, and reports whether the number of healthy edges has fallen in any zone.
@@ -240,7 +218,7 @@ func (r *Router) Update(table *Table, contact Contact, now time.Time) (hasLostEd
 	if !own.IsHealthy {
 		r.unhealthyAt = now
 	}
-	if len(s.edgesByID) > 1 && !s.digestAt.After(r.unhealthyAt) {
+	if len(s.edgesByID) > 1 && !s.ReceivedAt.After(r.unhealthyAt) {
 		s.loadingUntil = r.unhealthyAt.Add(silenceTimeout)
 	}
 	if previous.foreignReportAt.After(s.foreignReportAt) {

@@ -193,7 +193,11 @@ func TestEdgeThatWasCutOffWaitsForNewReports(t *testing.T) {
 	if n.setLoad(newHealthyLoad(10, 20), "0"); !n.routers["0"].IsLoadingReports(n.now) {
 		t.Error("expected joins to wait, because the edge's viewers may be in the other zone")
 	}
-	n.table.MergeDigest(nil, n.now.Add(time.Millisecond))
+	parent := n.table.Reports.AddParent("parent", false)
+	n.table.Reports.SetParents([]string{"parent"})
+	if _, err := parent.ReceiveDigest([]byte{0, 1, 0}, n.now.Add(time.Millisecond)); err != nil { // The digest has no changes.
+		t.Fatal(err)
+	}
 	if n.setLoad(newHealthyLoad(-10, 0), "1"); n.routers["0"].IsLoadingReports(n.now) {
 		t.Error("expected the new report to end the wait")
 	}

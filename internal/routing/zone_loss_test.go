@@ -15,7 +15,7 @@ type zoneLoss struct {
 }
 
 func (s *zoneLoss) requestPlaylist(node *simulatedNode, session Session, waitTime time.Duration, startedAt time.Time) {
-	if node.isDown {
+	if !node.treeNode.IsRunning() {
 		s.refusedCount++
 	} else if node.getLoad().SessionRoom > 0 {
 		node.viewerCount++

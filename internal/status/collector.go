@@ -15,8 +15,10 @@ import (
 )
 
 const (
-	// DefaultTimeout keeps a collection under one second when a node hangs.
+	// DefaultTimeout keeps a collection under one second when a node that it contacts hangs.
 	DefaultTimeout = 800 * time.Millisecond
+	// subtreeTimeout is the further time for a node that has answered the handshake, and asks the relays below it.
+	subtreeTimeout = 4 * time.Second
 	// maxSourceCount bounds the nodes that one collection contacts.
 	maxSourceCount = 16
 )
@@ -30,7 +32,7 @@ type Collector struct {
 	timeout  time.Duration
 }
 
-// NewCollector loads the operator's bundle. timeout bounds each collection.
+// NewCollector loads the operator's bundle. timeout bounds the connection to each node.
 func NewCollector(cluster *config.Cluster, timeout time.Duration) (*Collector, error) {
 	bundle, err := credentials.Load(cluster.CredentialsDirectory, config.OperatorName)
 	if err != nil {
@@ -54,8 +56,6 @@ func ListTopNodes(cluster *config.Cluster) (topNodes []config.Node) {
 
 // Collect returns the present tree. If no node answers, it returns a tree without reports and an error.
 func (c *Collector) Collect(ctx context.Context) (*Tree, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
-	defer cancel()
 	_ = c.bundle.Reload() // The tree page outlasts a rotation. A failed reload leaves the previous bundle in use.
 	answers, failures := make([][]peer.Summary, len(c.sources)), make([]error, len(c.sources))
 	var group sync.WaitGroup
@@ -78,7 +78,11 @@ func (c *Collector) Collect(ctx context.Context) (*Tree, error) {
 }
 
 func (c *Collector) fetchSummaries(ctx context.Context, source config.Node, summaries *[]peer.Summary) error {
-	connection, err := peer.Dial(ctx, source.PeerAddress, c.bundle.ClientTLS(source.Name))
+	ctx, cancel := context.WithTimeout(ctx, c.timeout+subtreeTimeout)
+	defer cancel()
+	dialContext, cancelDial := context.WithTimeout(ctx, c.timeout)
+	defer cancelDial()
+	connection, err := peer.Dial(dialContext, source.PeerAddress, c.bundle.ClientTLS(source.Name))
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -105,7 +106,8 @@ func newFixture(t *testing.T) *fixture {
 		Store:    f.store, Arrivals: &peer.Arrivals{}, Logger: logger,
 		ClientTLS: issueBundle("shield-1", credentials.RoleShield).ClientTLS,
 		Fetches:   f.fetches, Failovers: prometheus.NewCounter(prometheus.CounterOpts{Name: "failovers"}),
-		GetSummaries: func() []peer.Summary { return nil }, OnCatalogChange: func() {}, OnProgress: func(int64) {}, OnMargin: func(time.Duration) {},
+		BuildSummaries: func(peer.SummaryMode) []peer.Summary { return nil }, OnConnect: func(context.Context, string, *peer.Conn) {},
+		OnWatchesChange: func([]string) {}, OnCatalogChange: func() {}, OnProgress: func(int64) {}, OnMargin: func(time.Duration) {},
 		OnOriginContact: func(bool, bool) {},
 	})
 	t.Cleanup(func() {

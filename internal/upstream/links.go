@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"time"
@@ -114,17 +115,20 @@ func (u *Upstream) openLink(name string) {
 	options := peer.LinkOptions{
 		Address: u.settings.Parents[rank].Address, TLS: u.options.ClientTLS(name), OnChange: u.schedulePass, OnPublished: u.options.OnPublished,
 		ComputeTopicDigests: u.options.ComputeTopicDigests,
-		BuildReport: func(withSummaries bool) peer.Report {
+		Control:             u.options.Control,
+		BuildReport: func() peer.Report {
 			current := u.view.Load()
-			report := peer.Report{IsParent: current.parent == name, Follow: current.followed}
 			u.mu.Lock()
-			report.Topics = u.topics
-			u.mu.Unlock()
-			if report.IsParent && withSummaries {
-				report.Summaries = u.options.GetSummaries()
-			}
-			return report
+			defer u.mu.Unlock()
+			return peer.Report{IsParent: current.parent == name, Follow: current.followed, Topics: u.topics}
 		},
+		BuildSummaries: func(mode peer.SummaryMode) []peer.Summary {
+			if u.Parent() != name {
+				return nil
+			}
+			return u.options.BuildSummaries(mode)
+		},
+		OnConnect: func(ctx context.Context, conn *peer.Conn) { u.options.OnConnect(ctx, name, conn) },
 	}
 	if rank >= 2 {
 		options.MaxReconnectDelay = distantReconnectDelay

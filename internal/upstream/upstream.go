@@ -11,7 +11,6 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -68,8 +67,13 @@ type Options struct {
 	Logger     *slog.Logger
 	// OnPublished receives each changed topic of a watched node. It is called concurrently, must not block, and may be nil.
 	OnPublished func(topic string, value json.RawMessage)
-	// GetSummaries returns the summaries to report to the parent.
-	GetSummaries func() []peer.Summary
+	// BuildSummaries is that of peer.LinkOptions, for the parent.
+	BuildSummaries func(peer.SummaryMode) []peer.Summary
+	// OnConnect is that of peer.LinkOptions, for the watched node called name.
+	OnConnect func(ctx context.Context, name string, conn *peer.Conn)
+	// OnWatchesChange receives each new result of Watches. It must not block.
+	OnWatchesChange func(names []string)
+	Control         *peer.ControlCounters
 	// OnProgress receives failover.Decision.ProgressBytes. It must not block.
 	OnProgress func(byteCount int64)
 	// OnMargin receives failover.Decision.FailoverMargin. It must not block.
@@ -147,14 +151,9 @@ func (u *Upstream) Reconfigure(settings Settings) {
 	u.post(func() { u.newSettings = &settings })
 }
 
-// Report sets the value of a topic for every watched node, and sends it at once. value must be valid JSON.
-func (u *Upstream) Report(topic string, value json.RawMessage) {
-	u.post(func() {
-		topics := peer.Topics{}
-		maps.Copy(topics, u.topics)
-		topics[topic] = value
-		u.topics, u.hasNewTopics = topics, true
-	})
+// Report replaces the topics for every watched node, and sends them at once.
+func (u *Upstream) Report(topics peer.Topics) {
+	u.post(func() { u.topics, u.hasNewTopics = topics, true })
 }
 
 // SetLocalFault records a cache.LiveStatus.Fault that another edge does not have, or one with IsCommon. The zero value withdraws it.

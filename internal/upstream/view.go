@@ -238,6 +238,9 @@ func (u *Upstream) publishView(now time.Time) {
 	}
 
 	previous := u.view.Swap(next)
+	if !slices.Equal(previous.watches, next.watches) {
+		u.options.OnWatchesChange(next.watches)
+	}
 	hadMissedPasses := u.hasMissedPasses(time.Now())
 	u.passedAt.Store(int64(now.Sub(u.startedAt)))
 	isCatalogChanged := previous.state != next.state || hadMissedPasses || !maps.Equal(previous.demands, next.demands)

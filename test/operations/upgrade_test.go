@@ -1,0 +1,145 @@
+package operations
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/provision"
+	"github.com/segrelay/segrelay/internal/status"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
+	"github.com/segrelay/segrelay/internal/testutil/hlsclient"
+)
+
+var upgradeZones = []string{"a", "b"}
+
+// findJoinTarget returns the edge to which entry redirects a join for zone.
+func (b *broadcast) findJoinTarget(entry *localcluster.Node, zone string) (*localcluster.Node, error) {
+	client := hlsclient.Client{Timeout: waitTimeout, ReturnsRedirects: true}
+	response, err := client.SendRequest(http.MethodGet, entry.URL+"/join/"+streamName+".m3u8?zone="+zone, nil)
+	if err != nil {
+		return nil, err
+	}
+	for _, edge := range b.ListNodes(config.TierEdge) {
+		if strings.HasPrefix(response.Header.Get("Location"), edge.URL+"/") {
+			return edge, nil
+		}
+	}
+	return nil, hlsclient.StatusError{Response: response}
+}
+
+// checkJoins requests a join for each zone from each edge but skipped. It fails the test if one is refused, and returns an error
+// if one goes to another zone or to skipped.
+func (b *broadcast) checkJoins(skipped *localcluster.Node) (misrouted error) {
+	for _, entry := range b.ListNodes(config.TierEdge) {
+		for _, zone := range upgradeZones {
+			if entry == skipped {
+				continue
+			}
+			if target, err := b.findJoinTarget(entry, zone); err != nil {
+				b.t.Errorf("%s: expected a redirect for zone %s, got %v", entry.Name, zone, err)
+			} else if target.Zone != zone || target == skipped {
+				misrouted = fmt.Errorf("%s: expected a join in zone %s, got %s in %s", entry.Name, zone, target.Name, target.Zone)
+			}
+		}
+	}
+	return misrouted
+}
+
+// upgradeNode replaces the process of node, while the other edges route joins.
+func (b *broadcast) upgradeNode(node *localcluster.Node) {
+	isUpgraded := make(chan error)
+	go func() {
+		err := node.Terminate(b.t.Context())
+		if node.Binary = cluster.BuildBinary(b.t); err == nil {
+			err = node.Restart(b.t.Context())
+		}
+		isUpgraded <- err
+	}()
+	for {
+		// Only an edge's own restart may make the others choose differently for a moment.
+		if err := b.checkJoins(node); err != nil && node.Tier != config.TierEdge {
+			b.t.Errorf("during the upgrade of %s: %v", node.Name, err)
+		}
+		select {
+		case err := <-isUpgraded:
+			testutil.Must(b.t, err)
+			return
+		case <-time.After(100 * time.Millisecond):
+		}
+	}
+}
+
+// The environment variable SEGRELAY_PREVIOUS_BINARY names the previous release's executable.
+func TestUpgradeFromThePreviousReleaseStallsNobodyAndRefusesNoJoin(t *testing.T) {
+	const viewerCount = 40
+	previousBinary := os.Getenv("SEGRELAY_PREVIOUS_BINARY")
+	if previousBinary == "" {
+		t.Skip("SEGRELAY_PREVIOUS_BINARY is not set")
+	}
+	directory := t.TempDir()
+	b := &broadcast{t: t, Cluster: createPreviousCluster(t, previousBinary, directory)}
+	cluster.StartNodes(t, b.Cluster)
+	b.publisher, b.encoder = b.startEncoder()
+	waitForTree(t, b.ConfigPath, func(tree *status.Tree) bool { return len(tree.Streams) == 1 })
+	load := b.startViewers(viewerCount)
+	for _, node := range slices.Backward(b.ListNodes()) {
+		b.upgradeNode(node)
+		waitForTree(t, b.ConfigPath, func(tree *status.Tree) bool {
+			return !slices.ContainsFunc(tree.Nodes, func(node status.Node) bool { return !node.Reporting || node.NotReady != "" })
+		})
+		testutil.WaitUntil(t, waitTimeout, func() error { return b.checkJoins(nil) })
+		for range 15 { // The previous tables would time out within this time.
+			time.Sleep(100 * time.Millisecond)
+			testutil.Must(t, b.checkJoins(nil))
+		}
+	}
+	requireUninterruptedPlayback(t, load)
+	testutil.WaitUntil(t, waitTimeout, func() error {
+		output := mustRunCommand(t, "audience", "--config", b.ConfigPath, "--stream", streamName, "--json")
+		if !strings.Contains(strings.ReplaceAll(output, " ", ""), `"sessions":`+strconv.Itoa(viewerCount)+",") {
+			return fmt.Errorf("expected %d sessions, got %s", viewerCount, output)
+		}
+		return nil
+	})
+}
+
+// createPreviousCluster lets binary write the files of two zones, each with a shield, two regionals and two edges.
+func createPreviousCluster(t *testing.T, binary, directory string) *localcluster.Cluster {
+	nodes := config.NewLocalNodes(config.TierSizes{Origins: 2, Shields: 2, Regionals: 4, Edges: 4}, 1)
+	basePort, releasePorts, err := localcluster.ReservePorts(3*len(nodes) + 1)
+	testutil.Must(t, err)
+	t.Cleanup(releasePorts)
+	inventory := "tier,host,zone,name,url,listen,peer_listen,peer_address,admin_listen\n"
+	for index, node := range nodes {
+		inventory += fmt.Sprintf("%s,127.0.0.1,%s,%s,http://127.0.0.1:%d,127.0.0.1:%[4]d,127.0.0.1:%d,127.0.0.1:%[5]d,127.0.0.1:%d\n",
+			node.Tier, upgradeZones[index%2], node.Name, basePort+3*index, basePort+3*index+1, basePort+3*index+2)
+	}
+	inventoryPath := filepath.Join(t.TempDir(), "inventory.csv")
+	testutil.Must(t, os.WriteFile(inventoryPath, []byte(inventory), 0o600))
+	if output, err := exec.Command(binary, "init", "--dir", directory, "--inventory", inventoryPath).CombinedOutput(); err != nil {
+		t.Fatalf("%s init: %v:\n%s", binary, err, output)
+	}
+	settings, err := config.Load(filepath.Join(directory, provision.ClusterFileName))
+	testutil.Must(t, err)
+	created := localcluster.Open(binary, directory, settings, basePort+3*len(nodes))
+	t.Cleanup(func() {
+		created.Close()
+		for _, process := range created.ListProcesses() {
+			if t.Failed() {
+				t.Logf("end of %s:\n%s", process.LogPath, process.ReadLogTail(10))
+			}
+		}
+	})
+	return created
+}

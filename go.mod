@@ -15,6 +15,7 @@ require (
 	github.com/asticode/go-astikit v0.30.0 // indirect
 	github.com/asticode/go-astits v1.16.0 // indirect
 	github.com/go-json-experiment/json v0.0.0-20260213210345-44df1a37e875 // indirect
+	github.com/klauspost/cpuid/v2 v2.3.0 // indirect
 )
 
 require (
@@ -32,6 +33,7 @@ require (
 	github.com/coreos/go-systemd/v22 v22.8.0
 	github.com/datarhei/gosrt v0.17.0
 	github.com/golang-jwt/jwt/v5 v5.3.1
+	github.com/klauspost/reedsolomon v1.14.2
 	github.com/oschwald/maxminddb-golang/v2 v2.9.1
 	go.uber.org/goleak v1.3.0
 	golang.org/x/crypto v0.61.0

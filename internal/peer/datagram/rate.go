@@ -1,0 +1,117 @@
+package datagram
+
+import "time"
+
+// Media comes in bursts, so the sender looks for the rate at which a burst passes without a queue, not for a window.
+// It measures trains: packets sent without a pause. Loss alone does not lower the rate unless it exceeds what repair
+// symbols are meant for. See journal/design/tree/long-links.md.
+
+// Rates are in bytes per second.
+const (
+	minRate, initialRate, maxRate = 1e6 / 8, 10e6 / 8, 1e9 / 8
+
+	// A train shows congestion if it lengthened a queue by maxQueueGrowth, or lost more than
+	// maxRandomLoss of its packets and a burst of maxRandomLossBurst.
+	maxQueueGrowth     = 10 * time.Millisecond
+	maxRandomLoss      = 0.1
+	maxRandomLossBurst = 8
+	// minTrainLength packets are needed to judge a train that the rate did not limit.
+	minTrainLength = 32
+	// timingError is added to the duration of a train, because network cards and timers deliver packets in batches.
+	timingError = 500 * time.Microsecond
+
+	// After congestion the rate is drainFactor times what the path delivered. Its growth per round trip then
+	// rises to maxGrowth in growthStepCount steps, so that it stays near that rate for most of the time.
+	drainFactor     = 0.9
+	maxGrowth       = 0.25
+	growthStepCount = 8
+
+	// The pacer saves up for pacingQuantum, which covers the resolution of timers, or for TCP's initial window.
+	pacingQuantum = 2 * time.Millisecond
+	minBurstSize  = 10 * maxPacketSize
+)
+
+// train is the sender's record of packets sent without a pause.
+type train struct {
+	firstSentAt, lastSentAt time.Duration
+	sentCount, byteCount    int
+	// isPaced is true if the rate delayed one of the packets.
+	isPaced bool
+	// isCalibration is true for padding that was sent at once, to measure the path before it carries media.
+	isCalibration bool
+	report        trainReport
+}
+
+// getDeliveryRate returns the rate at which the train arrived.
+func (t *train) getDeliveryRate() float64 {
+	duration := t.lastSentAt - t.firstSentAt + t.report.queueGrowth + timingError
+	return float64(t.byteCount) * float64(t.report.packetCount) / float64(t.sentCount) / duration.Seconds()
+}
+
+func (t *train) showsCongestion() bool {
+	return t.report.queueGrowth > maxQueueGrowth || float64(t.sentCount-t.report.packetCount) > maxRandomLoss*float64(t.sentCount)+maxRandomLossBurst
+}
+
+// rateController sets the rate from the trains' reports, and paces packets with a token bucket.
+type rateController struct {
+	rate      float64
+	changedAt time.Duration
+	// growthStep counts the increases since the last congestion, up to growthStepCount.
+	growthStep   int
+	wasCongested bool // the last judged train showed congestion
+
+	tokens     float64 // in bytes; a packet may be sent unless it is negative
+	refilledAt time.Duration
+}
+
+func newRateController() rateController {
+	return rateController{rate: initialRate, growthStep: growthStepCount}
+}
+
+func (c *rateController) observeTrain(observed *train, now time.Duration) {
+	switch {
+	case observed.isCalibration:
+		if c.growthStep == growthStepCount {
+			c.setRate(max(c.rate, drainFactor*observed.getDeliveryRate()), now)
+		}
+	case observed.sentCount < minTrainLength && !observed.isPaced:
+	case observed.showsCongestion():
+		// A single train may have met a delay or a burst of loss that has nothing to do with the rate.
+		rate := drainFactor * observed.getDeliveryRate()
+		if !c.wasCongested {
+			rate = max(rate, c.rate/2)
+		}
+		c.growthStep, c.wasCongested = 0, true
+		c.setRate(min(rate, c.rate), now)
+	case observed.isPaced && observed.firstSentAt >= c.changedAt:
+		c.growthStep, c.wasCongested = min(c.growthStep+1, growthStepCount), false
+		progress := float64(c.growthStep) / growthStepCount
+		c.setRate(c.rate*(1+maxGrowth*progress*progress), now)
+	default:
+		c.wasCongested = false
+	}
+}
+
+func (c *rateController) setRate(rate float64, now time.Duration) {
+	c.refill(now)
+	c.rate, c.changedAt = min(max(rate, minRate), maxRate), now
+}
+
+func (c *rateController) refill(now time.Duration) {
+	c.tokens = min(c.tokens+c.rate*(now-c.refilledAt).Seconds(), max(c.rate*pacingQuantum.Seconds(), minBurstSize))
+	c.refilledAt = now
+}
+
+// getSendTime returns the time from which the next packet may be sent.
+func (c *rateController) getSendTime() time.Duration {
+	if c.tokens >= 0 {
+		return c.refilledAt
+	}
+	// Waiting for half a quantum lets packets share a system call.
+	return c.refilledAt + max(time.Duration(-c.tokens/c.rate*float64(time.Second)), pacingQuantum/2)
+}
+
+func (c *rateController) spend(byteCount int, now time.Duration) {
+	c.refill(now)
+	c.tokens -= float64(byteCount)
+}

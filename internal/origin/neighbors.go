@@ -57,6 +57,7 @@ func (o *Origin) SetNeighbors(configured []Neighbor) {
 			continue
 		}
 		created := &neighbor{Neighbor: added, connection: protocol.NewConnection(added.Address, added.TLS)}
+		created.connection.CarriesMedia = added.IsOrigin
 		created.ctx, created.cancel = context.WithCancel(o.ctx)
 		context.AfterFunc(created.ctx, created.connection.Close)
 		o.neighbors[added.Name] = created

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/peer/datagram"
 	"github.com/segrelay/segrelay/internal/tick"
 )
 
@@ -57,6 +58,7 @@ func newHTTP2Config(maxFrameSize int, pingTimeout time.Duration) *http.HTTP2Conf
 type Conn struct {
 	address       string
 	connection    *http.ClientConn
+	socket        *datagram.Conn
 	credential    serverCredential
 	dialedAt      time.Time
 	byteCount     atomic.Uint64
@@ -87,7 +89,8 @@ func dialWithTimeouts(ctx context.Context, address string, tlsConfig *tls.Config
 			if err != nil {
 				return nil, err
 			}
-			return &countingConn{Conn: &burstConn{Conn: socket}, owner: conn}, nil
+			conn.socket = datagram.NewConn(socket)
+			return &countingConn{Conn: &burstConn{Conn: conn.socket}, owner: conn}, nil
 		},
 	}
 	transport.Protocols.SetHTTP2(true)

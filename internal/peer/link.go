@@ -140,6 +140,7 @@ func (l *Link) watch(ctx context.Context) error {
 		reports.Close()
 		conn.Close()
 	})
+	conn.ExpectMedia()
 	go l.writeReports(ctx, writer)
 	go conn.refreshRoundTripTime(ctx)
 	if l.options.OnConnect != nil {

@@ -21,6 +21,7 @@ import (
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/credentials"
 	"github.com/segrelay/segrelay/internal/listener"
+	"github.com/segrelay/segrelay/internal/peer/datagram"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -61,8 +62,9 @@ type Server struct {
 	server    *http.Server
 	listener  net.Listener
 	// rawListener is the socket of listener.
-	rawListener syscall.RawConn
-	tlsConfig   *tls.Config
+	rawListener      syscall.RawConn
+	tlsConfig        *tls.Config
+	datagramCounters *datagram.Counters
 	// clients maps each open net.Conn to its *clientCredential.
 	clients       sync.Map
 	isOrigin      bool
@@ -96,7 +98,7 @@ type Server struct {
 }
 
 // bindAddress returns a listener at address, and its socket. address may overlap that of overlapped, unless that is nil.
-func bindAddress(address string, overlapped syscall.RawConn, logger *slog.Logger) (net.Listener, syscall.RawConn, error) {
+func bindAddress(address string, overlapped syscall.RawConn, counters *datagram.Counters, logger *slog.Logger) (net.Listener, syscall.RawConn, error) {
 	socket, err := (&net.ListenConfig{Control: func(network, address string, created syscall.RawConn) error {
 		if overlapped != nil {
 			setPortReuse(overlapped, true)
@@ -117,18 +119,19 @@ func bindAddress(address string, overlapped syscall.RawConn, logger *slog.Logger
 	if err := checkCongestionControl(socket); err != nil && !socket.Addr().(*net.TCPAddr).IP.IsLoopback() {
 		logger.Warn("BBR is unavailable, so long links with packet loss will fall behind; see the kernel settings in docs/deployment.md", "error", err)
 	}
-	return listener.New(burstListener{socket}, logger), raw, nil
+	return listener.New(portListener{socket, datagram.NewPort(socket.Addr(), counters)}, logger), raw, nil
 }
 
 // Listen binds the address. Connections wait until Start.
 func Listen(options ServerOptions) (*Server, error) {
-	socket, raw, err := bindAddress(options.Address, nil, options.Logger)
+	counters := new(datagram.Counters)
+	socket, raw, err := bindAddress(options.Address, nil, counters, options.Logger)
 	if err != nil {
 		return nil, err
 	}
 	metrics := promauto.With(options.Registerer)
 	s := &Server{
-		startedAt: time.Now(), store: options.Store, mux: http.NewServeMux(), listener: socket, rawListener: raw,
+		startedAt: time.Now(), store: options.Store, mux: http.NewServeMux(), listener: socket, rawListener: raw, datagramCounters: counters,
 		refreshDue: make(chan struct{}, 1), watchers: map[*watcher]struct{}{}, newestWatchers: map[string]*watcher{},
 		stop: func() {}, tlsConfig: options.TLS, isOrigin: options.IsOrigin, topicDigester: options.ComputeTopicDigests,
 		Control: newControlCounters(metrics), queries: newQueryTable(),
@@ -139,6 +142,7 @@ func Listen(options ServerOptions) (*Server, error) {
 		watchBytes: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "segrelay_peer_watch_bytes_total", Help: "Bytes of the watches that other nodes hold on this node, in both directions."}),
 	}
+	s.registerLongLinkMetrics(metrics)
 	s.server = &http.Server{
 		Handler: s.mux, TLSConfig: options.TLS, HTTP2: newHTTP2Config(maxRequestFrameSize, processTimeout),
 		ReadHeaderTimeout: processTimeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
@@ -154,6 +158,7 @@ func Listen(options ServerOptions) (*Server, error) {
 	s.Handle("GET /v1/proofs/{stream}", NodeRoles, s.serveProofs)
 	s.Handle("GET /v1/inventory", NodeRoles, s.serveInventory)
 	s.Handle("GET /v1/ping", NodeRoles, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
+	s.Handle("POST "+datagramPath, append([]credentials.Role{credentials.RolePublisher}, NodeRoles...), newDatagramHandler(options.Logger))
 	s.Handle("POST "+proofPath, append([]credentials.Role{credentials.RolePublisher, credentials.RoleOperator}, NodeRoles...), s.serveProof)
 	return s, nil
 }
@@ -187,7 +192,7 @@ func (s *Server) AddListener(address string, logger *slog.Logger) (net.Listener,
 	if _, port, _ := net.SplitHostPort(address); port == strconv.Itoa(s.Addr().(*net.TCPAddr).Port) {
 		overlapped = s.rawListener
 	}
-	socket, _, err := bindAddress(address, overlapped, logger)
+	socket, _, err := bindAddress(address, overlapped, s.datagramCounters, logger)
 	if err == nil {
 		go func() { _ = s.server.ServeTLS(socket, "", "") }()
 	}

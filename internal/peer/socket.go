@@ -74,13 +74,3 @@ func (c *burstConn) flush() error {
 	}
 	return err
 }
-
-type burstListener struct{ net.Listener }
-
-func (l burstListener) Accept() (net.Conn, error) {
-	accepted, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return &burstConn{Conn: accepted}, nil
-}

@@ -75,10 +75,11 @@ func TestBurstConnDeliversEveryRecordInOrder(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer receiver.Close()
-	sender, err := burstListener{listener}.Accept()
+	accepted, err := listener.Accept()
 	if err != nil {
 		t.Fatal(err)
 	}
+	sender := &burstConn{Conn: accepted}
 	defer sender.Close()
 
 	// The last record is full, so only the timeout can flush it.

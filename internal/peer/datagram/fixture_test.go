@@ -2,7 +2,6 @@ package datagram
 
 import (
 	"bytes"
-	"container/heap"
 	"encoding/binary"
 	"io"
 	"math/rand/v2"
@@ -23,22 +22,6 @@ const (
 	wireOverhead       = 28 + 38
 )
 
-type scheduledPacket struct {
-	arrivesAt time.Duration
-	data      []byte
-}
-
-type packetHeap []scheduledPacket
-
-func (h packetHeap) Len() int           { return len(h) }
-func (h packetHeap) Less(i, j int) bool { return h[i].arrivesAt < h[j].arrivesAt }
-func (h packetHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *packetHeap) Push(value any)    { *h = append(*h, value.(scheduledPacket)) }
-func (h *packetHeap) Pop() (last any) {
-	last, *h = (*h)[len(*h)-1], (*h)[:len(*h)-1]
-	return last
-}
-
 // simulatedRoute is one direction of a seeded packet network on virtual time.
 type simulatedRoute struct {
 	destination *Conn
@@ -47,7 +30,7 @@ type simulatedRoute struct {
 
 	mu      sync.Mutex
 	line    *packetline.Line
-	packets packetHeap
+	packets packetline.Queue
 	// filter, if set, returns the packets that replace one.
 	filter func(packet []byte) [][]byte
 }
@@ -62,7 +45,7 @@ func (r *simulatedRoute) sendBatch(batch []byte, packetSize int) {
 		}
 		for _, packet := range packets {
 			if arrivesAt, isDelivered := r.line.Transmit(len(packet)+wireOverhead, r.destination.getTime()); isDelivered {
-				heap.Push(&r.packets, scheduledPacket{arrivesAt, packet})
+				r.packets.Add(packet, arrivesAt)
 			}
 		}
 	}
@@ -82,17 +65,14 @@ func (r *simulatedRoute) deliverPackets() {
 	const interruptInterval = 200 * time.Microsecond
 	for {
 		delay := time.Hour
-		var due [][]byte
 		r.mu.Lock()
-		for len(r.packets) > 0 && r.packets[0].arrivesAt <= r.destination.getTime() {
-			due = append(due, heap.Pop(&r.packets).(scheduledPacket).data)
-		}
-		if len(r.packets) > 0 {
-			delay = max(r.packets[0].arrivesAt-r.destination.getTime(), interruptInterval)
+		due := slices.Collect(r.packets.TakeArrived(r.destination.getTime()))
+		if arrivesAt, hasPacket := r.packets.GetNextArrival(); hasPacket {
+			delay = max(arrivesAt-r.destination.getTime(), interruptInterval)
 		}
 		r.mu.Unlock()
 		for _, packet := range due {
-			r.destination.receiveBatch(packet, len(packet), time.Now(), nil)
+			r.destination.receiveBatch(packet.Data, len(packet.Data), time.Now(), nil)
 		}
 		select {
 		case <-time.After(delay):
@@ -103,7 +83,7 @@ func (r *simulatedRoute) deliverPackets() {
 	}
 }
 
-// newDelayedPipe stands for a TCP connection without loss or a limit on its rate.
+// newDelayedPipe stands for a TCP connection without loss, and with a window of 64 writes.
 func newDelayedPipe(delay time.Duration) (first, second net.Conn) {
 	first, firstInner := net.Pipe()
 	second, secondInner := net.Pipe()
@@ -112,7 +92,7 @@ func newDelayedPipe(delay time.Duration) (first, second net.Conn) {
 			data      []byte
 			arrivesAt time.Time
 		}
-		queue := make(chan delayedWrite, 1024)
+		queue := make(chan delayedWrite, 64)
 		go func() {
 			defer destination.Close()
 			for written := range queue {

@@ -14,7 +14,7 @@ const (
 	// After a stall or saturation, UDP rests for a time that doubles with each repetition.
 	minRestDuration, maxRestDuration = 5 * time.Second, 80 * time.Second
 
-	minProbeInterval, maxProbeInterval = 25 * time.Millisecond, 8 * time.Second
+	minProbeInterval, maxProbeInterval = 25 * time.Millisecond, 2 * time.Second
 )
 
 // pathState decides whether UDP is usable. While it is not, the stream travels on TCP and full-size probes test UDP.

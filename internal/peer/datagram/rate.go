@@ -10,9 +10,9 @@ import "time"
 const (
 	minRate, initialRate, maxRate = 1e6 / 8, 10e6 / 8, 1e9 / 8
 
-	// A train shows congestion if it lengthened a queue by maxQueueGrowth, or lost more than
+	// The path is congested if consecutive trains build a queue of maxQueueLength, or one loses more than
 	// maxRandomLoss of its packets and a burst of maxRandomLossBurst.
-	maxQueueGrowth     = 10 * time.Millisecond
+	maxQueueLength     = 10 * time.Millisecond
 	maxRandomLoss      = 0.1
 	maxRandomLossBurst = 8
 	// minTrainLength packets are needed to judge a train that the rate did not limit.
@@ -37,6 +37,8 @@ type train struct {
 	sentCount, byteCount    int
 	// isPaced is true if the rate delayed one of the packets.
 	isPaced bool
+	// followsPrevious is true if no pause separates the train from the one before.
+	followsPrevious bool
 	// isCalibration is true for padding that was sent at once, to measure the path before it carries media.
 	isCalibration bool
 	report        trainReport
@@ -48,17 +50,19 @@ func (t *train) getDeliveryRate() float64 {
 	return float64(t.byteCount) * float64(t.report.packetCount) / float64(t.sentCount) / duration.Seconds()
 }
 
-func (t *train) showsCongestion() bool {
-	return t.report.queueGrowth > maxQueueGrowth || float64(t.sentCount-t.report.packetCount) > maxRandomLoss*float64(t.sentCount)+maxRandomLossBurst
+func (t *train) hasExcessLoss() bool {
+	return float64(t.sentCount-t.report.packetCount) > maxRandomLoss*float64(t.sentCount)+maxRandomLossBurst
 }
 
 // rateController sets the rate from the trains' reports, and paces packets with a token bucket.
 type rateController struct {
-	rate      float64
-	changedAt time.Duration
+	rate                 float64
+	changedAt, reducedAt time.Duration
 	// growthStep counts the increases since the last congestion, up to growthStepCount.
-	growthStep   int
-	wasCongested bool // the last judged train showed congestion
+	growthStep int
+	// queueLength is what the present run of trains has added to a queue. hadQueue is true if that was too much at the last train.
+	queueLength time.Duration
+	hadQueue    bool
 
 	tokens     float64 // in bytes; a packet may be sent unless it is negative
 	refilledAt time.Duration
@@ -68,28 +72,38 @@ func newRateController() rateController {
 	return rateController{rate: initialRate, growthStep: growthStepCount}
 }
 
+// observeTrain takes the trains in the order in which they were sent.
 func (c *rateController) observeTrain(observed *train, now time.Duration) {
-	switch {
-	case observed.isCalibration:
+	if observed.isCalibration {
 		if c.growthStep == growthStepCount {
 			c.setRate(max(c.rate, drainFactor*observed.getDeliveryRate()), now)
 		}
-	case observed.sentCount < minTrainLength && !observed.isPaced:
-	case observed.showsCongestion():
-		// A single train may have met a delay or a burst of loss that has nothing to do with the rate.
-		rate := drainFactor * observed.getDeliveryRate()
-		if !c.wasCongested {
-			rate = max(rate, c.rate/2)
-		}
-		c.growthStep, c.wasCongested = 0, true
-		c.setRate(min(rate, c.rate), now)
-	case observed.isPaced && observed.firstSentAt >= c.changedAt:
-		c.growthStep, c.wasCongested = min(c.growthStep+1, growthStepCount), false
+		return
+	}
+	if observed.sentCount < minTrainLength && !observed.isPaced {
+		return
+	}
+	if c.queueLength += observed.report.queueGrowth; !observed.followsPrevious {
+		c.queueLength = observed.report.queueGrowth
+	}
+	hadQueue, hasQueue, usedPresentRate := c.hadQueue, c.queueLength > maxQueueLength, observed.firstSentAt >= c.changedAt
+	c.hadQueue = hasQueue
+	switch {
+	case hasQueue && hadQueue:
+		c.reduceRate(drainFactor*observed.getDeliveryRate(), now)
+	case hasQueue, observed.hasExcessLoss() && observed.firstSentAt >= c.reducedAt:
+		// The cause may be a single delay or a short outage, which says nothing about the path's rate.
+		c.reduceRate(max(drainFactor*observed.getDeliveryRate(), c.rate/2), now)
+	case observed.isPaced && usedPresentRate && c.queueLength < maxQueueLength/2:
+		c.growthStep = min(c.growthStep+1, growthStepCount)
 		progress := float64(c.growthStep) / growthStepCount
 		c.setRate(c.rate*(1+maxGrowth*progress*progress), now)
-	default:
-		c.wasCongested = false
 	}
+}
+
+func (c *rateController) reduceRate(rate float64, now time.Duration) {
+	c.growthStep, c.queueLength, c.reducedAt = 0, 0, now
+	c.setRate(min(rate, c.rate), now)
 }
 
 func (c *rateController) setRate(rate float64, now time.Duration) {

@@ -45,9 +45,9 @@ type sender struct {
 	trains                []*train
 	trainNumber           uint16
 	remainingCalibrations int
-	// sentAt is the time of the last frame, and echo the highest that was acknowledged.
-	sentAt, echo         time.Duration
-	pingAt, pingInterval time.Duration
+	// sentAt is the time of the last frame, trainSentAt that of the last in a train, and echo the highest that was acknowledged.
+	sentAt, trainSentAt, echo time.Duration
+	pingAt, pingInterval      time.Duration
 }
 
 func newSender(link Link, counters *Counters) *sender {
@@ -97,6 +97,9 @@ func (s *sender) takeTCPBytes(destination []byte, maxSize int, now time.Duration
 func (s *sender) changeToTCP(isOverloaded bool, now time.Duration) {
 	s.path.markUnusable(isOverloaded, now)
 	s.flight, s.trains = flight{}, nil
+	if isOverloaded { // The rate will be outdated after the rest.
+		s.controller, s.remainingCalibrations = newRateController(), calibrationCount
+	}
 }
 
 // appendFrame appends the frame that is due. If none is, it returns the time of the next call, unless a write or an acknowledgement comes first.
@@ -172,26 +175,27 @@ func (s *sender) isCalibrationDue() bool {
 
 // addToTrain counts a packet, and returns a frame with its time and train.
 func (s *sender) addToTrain(isCalibration bool, now time.Duration) frame {
-	if len(s.trains) == 0 || !s.continuesTrain(s.trains[len(s.trains)-1], isCalibration, now) {
+	// At a low rate, the pacer itself makes pauses.
+	hasPaused := now-max(s.trainSentAt, s.controller.getSendTime()) >= maxTrainGap
+	if len(s.trains) == 0 || !s.trains[len(s.trains)-1].isOpen(isCalibration, hasPaused, now) {
 		s.trainNumber++
-		s.trains = append(s.trains, &train{firstSentAt: now, isCalibration: isCalibration, report: trainReport{train: s.trainNumber}})
+		s.trains = append(s.trains, &train{firstSentAt: now, followsPrevious: !hasPaused, isCalibration: isCalibration, report: trainReport{train: s.trainNumber}})
 		if isCalibration {
 			s.remainingCalibrations--
 		}
 	}
 	last := s.trains[len(s.trains)-1]
 	last.lastSentAt, last.sentCount = now, last.sentCount+1
-	s.sentAt, s.pingAt, s.pingInterval = now, now+reorderWindow, reorderWindow
+	s.sentAt, s.trainSentAt, s.pingAt, s.pingInterval = now, now, now+reorderWindow, reorderWindow
 	return frame{sentAt: now, train: s.trainNumber}
 }
 
-func (s *sender) continuesTrain(last *train, isCalibration bool, now time.Duration) bool {
-	if isCalibration || last.isCalibration {
-		return isCalibration == last.isCalibration
+// isOpen reports whether the next packet belongs to t.
+func (t *train) isOpen(isCalibration, hasPaused bool, now time.Duration) bool {
+	if isCalibration || t.isCalibration {
+		return isCalibration == t.isCalibration
 	}
-	// At a low rate, the pacer itself makes longer pauses, and a train needs longer to have enough packets.
-	isShort := now-last.firstSentAt < maxTrainDuration || last.sentCount < minTrainLength
-	return isShort && now-max(last.lastSentAt, s.controller.getSendTime()) < maxTrainGap
+	return !hasPaused && (now-t.firstSentAt < maxTrainDuration || t.sentCount < minTrainLength)
 }
 
 func (s *sender) receiveAcknowledgement(acknowledged acknowledgement, now time.Duration) {
@@ -229,7 +233,7 @@ func (s *sender) resolveTrains(acknowledged acknowledgement, now time.Duration) 
 		isFinal := acknowledged.echo >= sent.lastSentAt+reorderWindow
 		if isFinal {
 			s.controller.observeTrain(sent, now)
-			if !sent.showsCongestion() { // The remedy for congestion is a lower rate, not more repair symbols.
+			if !sent.hasExcessLoss() { // The remedy for congestion is a lower rate, not more repair symbols.
 				s.loss.observeTrain(sent.sentCount, sent.sentCount-sent.report.packetCount, now)
 			}
 		}

@@ -208,6 +208,7 @@ func (c *Client) SetOrigins(configured []Origin) {
 		}
 		added := &originLink{Connection: protocol.NewConnection(origin.Address, origin.TLS), Origin: origin, status: OriginStatus{Name: origin.Name}}
 		added.ctx, added.cancel = context.WithCancel(c.ctx)
+		added.CarriesMedia = true
 		added.reportConnection = protocol.NewConnection(origin.Address, origin.TLS)
 		context.AfterFunc(added.ctx, added.Close)
 		context.AfterFunc(added.ctx, added.reportConnection.Close)

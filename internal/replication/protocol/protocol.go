@@ -122,6 +122,9 @@ type Report struct {
 
 // Connection reaches one node's peer server. It dials on first use and again after a failure.
 type Connection struct {
+	// CarriesMedia selects peer.Conn.ExpectMedia. It is set before the first use.
+	CarriesMedia bool
+
 	address   string
 	tlsConfig *tls.Config
 	// conn holds one value, which is nil before the first dial. Taking it out is the lock on dialing.
@@ -143,7 +146,9 @@ func (c *Connection) Connect(ctx context.Context) (conn *peer.Conn, err error) {
 		return nil, fmt.Errorf("connect to %s: %w", c.address, ctx.Err())
 	}
 	if conn == nil || conn.Err() != nil {
-		conn, err = peer.Dial(ctx, c.address, c.tlsConfig)
+		if conn, err = peer.Dial(ctx, c.address, c.tlsConfig); err == nil && c.CarriesMedia {
+			conn.ExpectMedia()
+		}
 	}
 	c.conn <- conn
 	return conn, err

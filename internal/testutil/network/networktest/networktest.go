@@ -29,14 +29,9 @@ import (
 // only there. The code that leads to Run therefore runs twice, and a test or subtest may call it once.
 func Run(t *testing.T, options network.Options, body func(path *network.Path)) {
 	t.Helper()
-	if !network.IsIsolated() {
-		runInNamespace(t)
+	if !EnterNamespace(t) {
 		return
 	}
-	settings, err := os.ReadFile(filepath.Join(cluster.FindModuleRoot(t), network.KernelSettingsPath))
-	testutil.Must(t, err)
-	_, err = network.ApplyKernelSettings(string(settings))
-	testutil.Must(t, err)
 	path, err := network.Start(options)
 	testutil.Must(t, err)
 	t.Cleanup(func() {
@@ -48,6 +43,20 @@ func Run(t *testing.T, options network.Options, body func(path *network.Path)) {
 		testutil.Must(t, path.Close())
 	})
 	body(path)
+}
+
+// EnterNamespace is Run without a Path. It returns true in the child process, and false once that has ended.
+func EnterNamespace(t *testing.T) (isInside bool) {
+	t.Helper()
+	if !network.IsIsolated() {
+		runInNamespace(t)
+		return false
+	}
+	settings, err := os.ReadFile(filepath.Join(cluster.FindModuleRoot(t), network.KernelSettingsPath))
+	testutil.Must(t, err)
+	_, err = network.ApplyKernelSettings(string(settings))
+	testutil.Must(t, err)
+	return true
 }
 
 // runInNamespace runs t in a child process and adopts its output and its result.

@@ -118,12 +118,19 @@ func (c *Conn) Do(ctx context.Context, method, path string, body io.Reader) (*ht
 		c.Close()
 	}
 	sentAt := time.Now()
-	response, err := c.connection.RoundTrip(request)
+	response, err := c.sendRequest(request)
 	if shortest := c.roundTripTime.Load(); err == nil {
 		c.roundTripTime.CompareAndSwap(shortest, min(shortest, int64(time.Since(sentAt))))
 		c.credential.state.CompareAndSwap(nil, response.TLS)
 	}
 	return response, err
+}
+
+func (c *Conn) sendRequest(request *http.Request) (*http.Response, error) {
+	if pipelined, isPipelined := request.Context().Value(turnKey{}).(*turn); isPipelined {
+		return pipelined.sendRequest(c, request)
+	}
+	return c.connection.RoundTrip(request)
 }
 
 // refreshRoundTripTime sends a trivial request every roundTripInterval, until ctx ends or the round trip is negligible.

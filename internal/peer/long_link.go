@@ -60,6 +60,7 @@ type acceptedConn struct {
 	burstConn
 	carrier *datagram.Conn
 	port    *datagram.Port
+	order   requestOrder
 }
 
 func getAcceptedConn(connection net.Conn) *acceptedConn {

@@ -172,7 +172,7 @@ func (s *Server) Handle(pattern string, roles []credentials.Role, handler http.H
 			return
 		}
 		if admitClient(r) {
-			handler(w, r)
+			getAcceptedConn(listener.GetConnection(r.Context())).order.serveInOrder(w, r, handler)
 		}
 	})
 }

@@ -136,7 +136,7 @@ func (p *publisherProcess) sendParts() {
 	for _, upload := range p.writer.StartPartUploads() {
 		origin := p.cluster.hosts[upload.Origin]
 		transferDuration := p.getLink(p.host, origin).uploadDurations[upload.Parts[0].Rendition] * time.Duration(len(upload.Parts)) / partsPerSegment
-		sendRequest(p.process, origin, connectionTimeout+transferDuration, func(reply func(*replication.UploadResponse)) {
+		p.sendUpload(origin, upload.Parts[0].Rendition, connectionTimeout+transferDuration, func(reply func(*replication.UploadResponse)) {
 			serving := p.cluster.origins[origin]
 			serving.runAfter(transferDuration, func() { reply(serving.serveParts(upload.Parts, upload.IsSoleOrigin)) })
 		}, func(response *replication.UploadResponse) {

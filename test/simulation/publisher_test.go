@@ -17,6 +17,7 @@ const spoolTimeout = 200 * time.Millisecond
 
 // publisherProcess does for a writer.Writer what package spool does, and numbers an encoder's segments.
 type publisherProcess struct {
+	uploadPipeline
 	*process
 	cluster *cluster
 	writer  *writer.Writer
@@ -90,7 +91,7 @@ func (p *publisherProcess) dispatch() {
 		if partCount := len(upload.Segment.Parts); partCount > 0 {
 			transferDuration = transferDuration * time.Duration(partCount-upload.Segment.CountPartsThrough(upload.HeldPartName)) / partsPerSegment
 		}
-		sendRequest(p.process, origin, connectionTimeout+transferDuration, func(reply func(*replication.UploadResponse)) {
+		p.sendUpload(origin, upload.Segment.Rendition, connectionTimeout+transferDuration, func(reply func(*replication.UploadResponse)) {
 			if serving := p.cluster.origins[origin]; transferDuration == 0 {
 				serving.serveUpload(p, upload, reply)
 			} else {

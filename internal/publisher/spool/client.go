@@ -21,6 +21,7 @@ import (
 	"github.com/segrelay/segrelay/internal/budget"
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/diskstore"
+	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/replication/protocol"
 	"github.com/segrelay/segrelay/internal/replication/writer"
 	"github.com/segrelay/segrelay/internal/segment"
@@ -128,6 +129,8 @@ type originLink struct {
 	endingStreams []string
 	// redundantSources is from the last answer to a report. Client.mu guards it.
 	redundantSources []protocol.RedundantSource
+	// uploads is keyed by stream and rendition.
+	uploads peer.Pipeline[[2]string]
 	// reportConnection is separate, because a report would wait behind the uploads on a slow link.
 	reportConnection *protocol.Connection
 	// ctx ends when the origin leaves the configuration.

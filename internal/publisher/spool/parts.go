@@ -44,15 +44,15 @@ func (c *Client) ObservePartSupply(streamName string, target time.Duration) {
 	c.ensureStream(streamName).writer.ObservePartSupply(target, time.Now())
 }
 
-func (c *Client) sendPartUpload(s *stream, origin *originLink, upload writer.PartUpload) {
-	ctx, cancel := context.WithTimeout(origin.ctx, protocol.UploadTimeout)
+func (c *Client) sendPartUpload(ctx context.Context, s *stream, origin *originLink, upload writer.PartUpload) (apply func()) {
+	ctx, cancel := context.WithTimeout(ctx, protocol.UploadTimeout)
 	defer cancel()
 	response := new(replication.UploadResponse)
 	if err := origin.Call(ctx, http.MethodPut, protocol.PartsPath+"?sole="+strconv.FormatBool(upload.IsSoleOrigin), gatherFrames(upload.Parts), response); err != nil {
 		c.options.Logger.Debug("upload of parts failed", "stream", s.name, "origin", origin.Name, "error", err)
 		response = nil
 	}
-	c.applyResult(s, origin, func() { s.writer.FinishPartUpload(upload, response) })
+	return func() { s.writer.FinishPartUpload(upload, response) }
 }
 
 func (c *Client) sendClosure(s *stream, origin *originLink, request writer.ClosureRequest) {

@@ -33,11 +33,11 @@ func (c *Client) dispatch(s *stream) {
 	now := time.Now()
 	for _, upload := range s.writer.StartUploads(now) {
 		origin := c.findOrigin(upload.Origin)
-		c.group.Go(func() { c.sendUpload(s, origin, upload) })
+		c.startInOrder(s, origin, upload.Segment.Rendition, func(ctx context.Context) func() { return c.sendUpload(ctx, s, origin, upload) })
 	}
 	for _, upload := range s.writer.StartPartUploads() {
 		origin := c.findOrigin(upload.Origin)
-		c.group.Go(func() { c.sendPartUpload(s, origin, upload) })
+		c.startInOrder(s, origin, upload.Parts[0].Rendition, func(ctx context.Context) func() { return c.sendPartUpload(ctx, s, origin, upload) })
 	}
 	for _, probe := range s.writer.StartProbes(now) {
 		origin := c.findOrigin(probe.Origin)
@@ -125,8 +125,17 @@ func (c *Client) sendClaim(s *stream, origin *originLink, claim replication.Clai
 	})
 }
 
-func (c *Client) sendUpload(s *stream, origin *originLink, upload writer.Upload) {
-	ctx, cancel := context.WithTimeout(origin.ctx, protocol.UploadTimeout)
+// startInOrder runs send behind the rendition's uploads in flight. send makes one request, and returns the argument of applyResult.
+func (c *Client) startInOrder(s *stream, origin *originLink, rendition string, send func(context.Context) (apply func())) {
+	ctx, finish := origin.uploads.Enqueue(origin.ctx, [2]string{s.name, rendition})
+	c.group.Go(func() {
+		apply := send(ctx)
+		finish(func() { c.applyResult(s, origin, apply) })
+	})
+}
+
+func (c *Client) sendUpload(ctx context.Context, s *stream, origin *originLink, upload writer.Upload) (apply func()) {
+	ctx, cancel := context.WithTimeout(ctx, protocol.UploadTimeout)
 	defer cancel()
 	query := url.Values{
 		"counter": {strconv.FormatUint(upload.Epoch.Counter, 10)}, "publisher": {upload.Epoch.Publisher},
@@ -144,7 +153,7 @@ func (c *Client) sendUpload(s *stream, origin *originLink, upload writer.Upload)
 		c.options.Logger.Warn("upload failed", "origin", upload.Origin, "stream", s.name, "rendition", upload.Segment.Rendition,
 			"msn", upload.Segment.MSN, "outcome", outcome, "error", err)
 	}
-	c.applyResult(s, origin, func() {
+	return func() {
 		if response != nil && response.IsOverBudget() {
 			origin.reservations = response.Reservations
 			c.refreshLedger()
@@ -156,7 +165,7 @@ func (c *Client) sendUpload(s *stream, origin *originLink, upload writer.Upload)
 			}
 		}
 		s.writer.FinishUpload(upload, response, time.Now())
-	})
+	}
 }
 
 func (c *Client) sendProbe(s *stream, origin *originLink, probe writer.Probe) {

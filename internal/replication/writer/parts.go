@@ -11,8 +11,17 @@ import (
 // A Writer sends each part to the origins at once, and spools only the segment that it assembles from them. It closes
 // a segment with its last part, when a later MSN begins, and when a grant shows that an earlier writer left it open.
 
+// The uploads of one rendition to one origin are pipelined, because a part may be shorter than the round trip. The owner
+// makes the origin handle them in the order of their start, and passes on their results in that order.
+
+// maxPartUploadCount bounds the pipeline. Further parts share one request.
+const maxPartUploadCount = 8
+
 // partQueue is the state of the uploads of one rendition's parts to one origin.
 type partQueue struct {
+	partUploadCount int
+	// hasFailedUpload is true from a failure until the uploads behind it have ended. Nothing starts meanwhile.
+	hasFailedUpload bool
 	// heldPartName names the last part that the origin has confirmed.
 	heldPartName string
 	// skippedPartName names the first part of a segment whose remaining parts travel with the segment, after a failure.
@@ -86,11 +95,12 @@ func (w *Writer) StartPartUploads() (uploads []PartUpload) {
 				origin.ensureQueue(name).isEmpty = true // After a takeover, the first parts follow another writer's segments.
 			}
 			queue := origin.queues[name]
-			if queue == nil || !origin.isReachable || origin.isOverdue || w.isClosing(origin) || queue.isUploading || !queue.isEmpty || queue.skippedPartName == open[0].FileName() {
+			takesParts := origin.isReachable && !origin.isOverdue && !w.isClosing(origin)
+			if queue == nil || !takesParts || !queue.mayStartParts(open, w.renditions[name]) {
 				continue
 			}
-			if unsent := open.ListPartsAfter(queue.heldPartName); len(unsent) > 0 {
-				queue.isUploading, queue.sentPart = true, unsent[len(unsent)-1]
+			if unsent := open.ListPartsAfter(queue.getExpectedPartName()); len(unsent) > 0 {
+				queue.partUploadCount, queue.sentPart = queue.partUploadCount+1, unsent[len(unsent)-1]
 				uploads = append(uploads, PartUpload{origin.name, unsent, w.isSoleOrigin(origin)})
 			}
 		}
@@ -98,17 +108,45 @@ func (w *Writer) StartPartUploads() (uploads []PartUpload) {
 	return uploads
 }
 
+// mayStartParts reports whether the parts of open may follow the uploads in flight. spooled may be nil.
+func (q *uploadQueue) mayStartParts(open segment.OpenSegment, spooled *spooledRendition) bool {
+	// Segments are uploaded oldest first, so nothing is missing before the newest.
+	hasSentSegments := q.isEmpty
+	if q.uploading != nil {
+		hasSentSegments = spooled != nil && q.uploading == spooled.segments.GetNewest()
+	}
+	hasRoom := !q.hasFailedUpload && q.partUploadCount < maxPartUploadCount
+	return hasSentSegments && hasRoom && q.skippedPartName != open[0].FileName()
+}
+
+// getExpectedPartName names the last part that the origin holds once the uploads in flight have succeeded.
+func (q *uploadQueue) getExpectedPartName() string {
+	if q.partUploadCount > 0 {
+		return q.sentPart.FileName()
+	}
+	return q.heldPartName
+}
+
+func (q *uploadQueue) isIdle() bool { return q.uploading == nil && q.partUploadCount == 0 }
+
+// recordResult follows the end of any upload.
+func (q *uploadQueue) recordResult(response *replication.UploadResponse) {
+	isStored := response != nil && response.Outcome == replication.OutcomeStored
+	q.hasFailedUpload = (q.hasFailedUpload || !isStored) && !q.isIdle()
+}
+
 // FinishPartUpload applies an origin's answer to upload. response is nil if the request failed.
 func (w *Writer) FinishPartUpload(upload PartUpload, response *replication.UploadResponse) {
 	last := upload.Parts[len(upload.Parts)-1]
 	queue := w.getOrigin(upload.Origin).queues[last.Rendition]
-	queue.isUploading = false
-	if response != nil {
+	followsFailure := queue.hasFailedUpload
+	queue.partUploadCount--
+	if queue.recordResult(response); response != nil {
 		w.mergeProgress(replication.Progress{Epoch: response.Epoch})
 	}
 	if response != nil && response.Outcome == replication.OutcomeStored {
 		queue.heldPartName = last.FileName()
-	} else {
+	} else if !followsFailure {
 		queue.skippedPartName = last.FormatPartName(0)
 	}
 }

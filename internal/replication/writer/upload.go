@@ -10,10 +10,11 @@ import (
 )
 
 // uploadQueue is the state of one rendition's uploads to one origin. The queue itself is derived: it is
-// the part of the spool that the origin's inventory lacks. One upload runs at a time, oldest first.
+// the part of the spool that the origin's inventory lacks. One segment is uploaded at a time, oldest first.
 type uploadQueue struct {
-	isUploading bool
-	retryAt     time.Time
+	// uploading is the segment in flight, or nil.
+	uploading *segment.Segment
+	retryAt   time.Time
 	// isEmpty is true from a search that found no upload until the spool or the inventory changes.
 	isEmpty bool
 	// answeredBy holds the incarnation that gave a final answer for a digest. It bridges the time until
@@ -103,21 +104,22 @@ func (w *Writer) StartUploads(now time.Time) []Upload {
 	var uploads []Upload
 	for _, origin := range w.origins {
 		maps.DeleteFunc(origin.queues, func(name string, queue *uploadQueue) bool {
-			return w.renditions[name] == nil && len(w.openSegments[name]) == 0 && !queue.isUploading
+			return w.renditions[name] == nil && len(w.openSegments[name]) == 0 && queue.isIdle()
 		})
 		for name, rendition := range replication.IterateSorted(w.renditions) {
 			queue := origin.ensureQueue(name)
-			if !origin.isReachable || queue.isUploading || queue.isEmpty || now.Before(queue.retryAt) {
+			isWaiting := queue.uploading != nil || queue.hasFailedUpload || now.Before(queue.retryAt)
+			if !origin.isReachable || isWaiting || queue.isEmpty {
 				continue
 			}
 			next := w.findNextUpload(origin, name, rendition)
 			if queue.isEmpty = next == nil; !queue.isEmpty && (!origin.isOverdue || rendition.isPublished(next)) {
-				queue.isUploading = true
+				queue.uploading = next
 				if next.MSN > queue.newestSent.MSN || next.Epoch.Compare(queue.newestSent.Epoch) > 0 {
 					queue.newestSent = replication.DescribeSegment(next)
 				}
 				header := replication.UploadHeader{Epoch: w.epoch, IsSoleOrigin: w.isSoleOrigin(origin)}
-				uploads = append(uploads, Upload{Origin: origin.name, UploadHeader: header, Segment: next, HeldPartName: queue.heldPartName})
+				uploads = append(uploads, Upload{Origin: origin.name, UploadHeader: header, Segment: next, HeldPartName: queue.getExpectedPartName()})
 			}
 		}
 	}
@@ -183,8 +185,8 @@ func (w *Writer) findNextUpload(o *originView, renditionName string, rendition *
 func (w *Writer) FinishUpload(upload Upload, response *replication.UploadResponse, now time.Time) {
 	origin, rendition := w.getOrigin(upload.Origin), w.renditions[upload.Segment.Rendition]
 	queue := origin.queues[upload.Segment.Rendition]
-	queue.isUploading = false
-	if response != nil {
+	queue.uploading = nil
+	if queue.recordResult(response); response != nil {
 		w.mergeProgress(replication.Progress{Epoch: response.Epoch})
 	}
 	if rendition == nil {

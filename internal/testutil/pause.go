@@ -35,7 +35,7 @@ func FailUnlessPaused(t testing.TB, since time.Time, lateness error) {
 	Must(t, appendLine(log.getInvalidationsPath(), fmt.Sprintf("%s, after a pause of %v: %s", t.Name(), pauses[index], summary)))
 }
 
-// Pause is a period in which a core ran no thread, not even one of the highest priority.
+// Pause is a period in which a core ran no thread at all, as when a hypervisor suspends it.
 type Pause struct {
 	End      time.Time
 	Duration time.Duration

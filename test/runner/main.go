@@ -97,10 +97,9 @@ func runTests(ctx context.Context, selected options) error {
 
 	runner := &executor{directory: directory, productPath: productPath, timeout: selected.timeout, pauses: &pauseMonitor{}}
 	if runner.isIsolated = os.Geteuid() == 0; !runner.isIsolated {
-		fmt.Println("Without root, the jobs get no namespaces, and pauses of the machine are not measured.")
-	} else if err := runner.pauses.start(cpus); err != nil {
-		fmt.Println("Pauses of the machine are not measured:", err)
+		fmt.Println("Without root, the jobs get no namespaces.")
 	}
+	runner.pauses.start(cpus)
 	summary := newReport(os.Stdout, jobs)
 	dispatchJobs(jobs, cpus, func(index int, assigned network.CPUSet) {
 		summary.addResult(runner.runJob(ctx, index, jobs[index], assigned))

@@ -3,9 +3,11 @@
 package main
 
 import (
-	"errors"
+	"bufio"
 	"fmt"
+	"io"
 	"log"
+	"os"
 	"runtime"
 	"sync"
 	"time"
@@ -17,14 +19,14 @@ import (
 )
 
 const (
-	probeInterval = 50 * time.Millisecond
+	probeInterval      = 50 * time.Millisecond
+	maxStatisticsBytes = 64
 	// minPauseDuration is the length of one part, which is the least buffer that a viewer in the tests has.
 	minPauseDuration = 200 * time.Millisecond
-	// probePriority exceeds that of every thread of the tests, so that their load cannot cause a pause.
-	probePriority = 50
 )
 
-// pauseMonitor measures the periods in which a core runs nothing, with one real-time thread on each core.
+// pauseMonitor measures the periods in which a core runs nothing. A thread on each core sleeps repeatedly, and
+// subtracts from its lateness the time that it waited behind other threads, so that the load of a test is no pause.
 type pauseMonitor struct {
 	mutex   sync.Mutex
 	logs    map[int]testutil.PauseLog
@@ -32,34 +34,46 @@ type pauseMonitor struct {
 }
 
 // start probes cpus until this process exits.
-func (m *pauseMonitor) start(cpus network.CPUSet) error {
+func (m *pauseMonitor) start(cpus network.CPUSet) {
 	runtime.GOMAXPROCS(2*len(cpus) + 2) // A probe must not wait for a processor of the Go runtime.
-	started := make(chan error)
 	for _, cpu := range cpus {
-		go func() {
-			runtime.LockOSThread()
-			var mask unix.CPUSet
-			mask.Set(cpu)
-			err := errors.Join(unix.SchedSetaffinity(0, &mask), unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: probePriority}, 0))
-			if started <- err; err == nil {
-				m.probeCPU(cpu)
-			}
-		}()
-		if err := <-started; err != nil {
-			return fmt.Errorf("start a real-time thread on CPU %d: %w", cpu, err)
-		}
+		go func() { log.Printf("Pauses of CPU %d are not measured: %v", cpu, m.probeCPU(cpu)) }()
 	}
-	return nil
 }
 
-func (m *pauseMonitor) probeCPU(cpu int) {
-	interval := unix.NsecToTimespec(int64(probeInterval))
-	for previous := time.Now(); ; {
-		_ = unix.Nanosleep(&interval, nil) // After EINTR, the interval is only shorter.
-		now := time.Now()
-		m.addDelay(cpu, testutil.Pause{End: now, Duration: now.Sub(previous) - probeInterval})
-		previous = now
+// probeCPU returns only after an error.
+func (m *pauseMonitor) probeCPU(cpu int) error {
+	runtime.LockOSThread()
+	var mask unix.CPUSet
+	mask.Set(cpu)
+	if err := unix.SchedSetaffinity(0, &mask); err != nil {
+		return err
 	}
+	statistics, err := os.Open("/proc/thread-self/schedstat")
+	if err != nil {
+		return err
+	}
+	defer statistics.Close()
+	interval := unix.NsecToTimespec(int64(probeInterval))
+	previousQueueTime, err := readQueueTime(statistics)
+	for err == nil {
+		start := time.Now()
+		_ = unix.Nanosleep(&interval, nil) // After EINTR, the interval is only shorter.
+		end := time.Now()
+		var queueTime time.Duration
+		if queueTime, err = readQueueTime(statistics); err == nil {
+			m.addDelay(cpu, testutil.Pause{End: end, Duration: end.Sub(start) - probeInterval - (queueTime - previousQueueTime)})
+			previousQueueTime = queueTime
+		}
+	}
+	return err
+}
+
+// readQueueTime returns the total time for which the thread of the schedstat file statistics has waited in a run queue.
+func readQueueTime(statistics *os.File) (time.Duration, error) {
+	var runTime, queueTime time.Duration
+	_, err := fmt.Fscan(bufio.NewReaderSize(io.NewSectionReader(statistics, 0, maxStatisticsBytes), maxStatisticsBytes), &runTime, &queueTime)
+	return queueTime, err
 }
 
 func (m *pauseMonitor) addDelay(cpu int, delay testutil.Pause) {

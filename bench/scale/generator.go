@@ -113,7 +113,12 @@ func (r *hostRun) runGenerator(ctx context.Context, index int) error {
 	if err != nil {
 		return err
 	}
-	command := buildCommand(ctx,
+	// The viewers of parts have the shortest buffers, so the bursts of whole segments yield to them.
+	niceness := "10"
+	if generator.Kind == kindParts {
+		niceness = "0"
+	}
+	command := buildCommand(ctx, "nice", "-n", niceness,
 		executable, "generate", "--dir="+r.flags.Dir, "--name="+r.flags.Name,
 		fmt.Sprint("--start=", r.flags.Start), fmt.Sprint("--index=", index), fmt.Sprint("--clock-offset=", r.offset), "--output="+reportPath,
 	)

@@ -23,12 +23,23 @@ import (
 
 var upgradeZones = []string{"a", "b"}
 
-// findJoinTarget returns the edge to which entry redirects a join for zone.
-func (b *broadcast) findJoinTarget(entry *localcluster.Node, zone string) (*localcluster.Node, error) {
+// upgrade is a broadcast whose edges are probed with joins.
+type upgrade struct {
+	broadcast
+	// localJoinCount counts the probes that started a session.
+	localJoinCount int
+}
+
+// findJoinTarget returns the edge that entry chooses for a join from zone.
+func (b *upgrade) findJoinTarget(entry *localcluster.Node, zone string) (*localcluster.Node, error) {
 	client := hlsclient.Client{Timeout: waitTimeout, ReturnsRedirects: true}
 	response, err := client.SendRequest(http.MethodGet, entry.URL+"/join/"+streamName+".m3u8?zone="+zone, nil)
 	if err != nil {
 		return nil, err
+	}
+	if response.StatusCode == http.StatusOK {
+		b.localJoinCount++
+		return entry, nil
 	}
 	for _, edge := range b.ListNodes(config.TierEdge) {
 		if strings.HasPrefix(response.Header.Get("Location"), edge.URL+"/") {
@@ -40,14 +51,14 @@ func (b *broadcast) findJoinTarget(entry *localcluster.Node, zone string) (*loca
 
 // checkJoins requests a join for each zone from each edge but skipped. It fails the test if one is refused, and returns an error
 // if one goes to another zone or to skipped.
-func (b *broadcast) checkJoins(skipped *localcluster.Node) (misrouted error) {
+func (b *upgrade) checkJoins(skipped *localcluster.Node) (misrouted error) {
 	for _, entry := range b.ListNodes(config.TierEdge) {
 		for _, zone := range upgradeZones {
 			if entry == skipped {
 				continue
 			}
 			if target, err := b.findJoinTarget(entry, zone); err != nil {
-				b.t.Errorf("%s: expected a redirect for zone %s, got %v", entry.Name, zone, err)
+				b.t.Errorf("%s: expected no refusal of a join from zone %s, got %v", entry.Name, zone, err)
 			} else if target.Zone != zone || target == skipped {
 				misrouted = fmt.Errorf("%s: expected a join in zone %s, got %s in %s", entry.Name, zone, target.Name, target.Zone)
 			}
@@ -57,7 +68,7 @@ func (b *broadcast) checkJoins(skipped *localcluster.Node) (misrouted error) {
 }
 
 // upgradeNode replaces the process of node, while the other edges route joins.
-func (b *broadcast) upgradeNode(node *localcluster.Node) {
+func (b *upgrade) upgradeNode(node *localcluster.Node) {
 	isUpgraded := make(chan error)
 	go func() {
 		err := node.Terminate(b.t.Context())
@@ -87,8 +98,7 @@ func TestUpgradeFromThePreviousReleaseStallsNobodyAndRefusesNoJoin(t *testing.T)
 	if previousBinary == "" {
 		t.Skip("SEGRELAY_PREVIOUS_BINARY is not set")
 	}
-	directory := t.TempDir()
-	b := &broadcast{t: t, Cluster: createPreviousCluster(t, previousBinary, directory)}
+	b := &upgrade{broadcast: broadcast{t: t, Cluster: createPreviousCluster(t, previousBinary, t.TempDir())}}
 	cluster.StartNodes(t, b.Cluster)
 	b.publisher, b.encoder = b.startEncoder()
 	waitForTree(t, b.ConfigPath, func(tree *status.Tree) bool { return len(tree.Streams) == 1 })
@@ -107,8 +117,8 @@ func TestUpgradeFromThePreviousReleaseStallsNobodyAndRefusesNoJoin(t *testing.T)
 	requireUninterruptedPlayback(t, load)
 	testutil.WaitUntil(t, waitTimeout, func() error {
 		output := mustRunCommand(t, "audience", "--config", b.ConfigPath, "--stream", streamName, "--json")
-		if !strings.Contains(strings.ReplaceAll(output, " ", ""), `"sessions":`+strconv.Itoa(viewerCount)+",") {
-			return fmt.Errorf("expected %d sessions, got %s", viewerCount, output)
+		if !strings.Contains(strings.ReplaceAll(output, " ", ""), `"sessions":`+strconv.Itoa(viewerCount+b.localJoinCount)+",") {
+			return fmt.Errorf("expected %d sessions, got %.300s", viewerCount+b.localJoinCount, output)
 		}
 		return nil
 	})

@@ -45,6 +45,8 @@ type Policy struct {
 	// lateness is the decaying maximum of Input.Lateness.
 	lateness time.Duration
 
+	// certainAt is the last time at which no stream was stalled, or a parent covered its upper tier.
+	certainAt     time.Duration
 	probeIndex    int
 	probeUntil    time.Duration
 	probeDuration time.Duration
@@ -94,7 +96,8 @@ func (p *Policy) Update(now time.Time, input Input) Decision {
 		decision.Switch = p.switchTo(next, reason)
 	}
 	p.isCorrupt = false
-	p.chooseWatches(p.hasStalledStream() || p.current != nil && !p.current.isReady && p.clock-p.current.readinessAt >= p.overloadMargin)
+	p.chooseWatches(p.needsProbe())
+	decision.CoversUpperTier = p.coversUpperTier()
 
 	if p.current == nil || !p.current.isReady || p.clock-p.current.activeAt > peer.HeartbeatInterval+UpdateInterval {
 		decision.NextUpdate = min(decision.NextUpdate, UpdateInterval)
@@ -276,8 +279,8 @@ func (p *Policy) switchTo(next *parent, reason Reason) *Switch {
 }
 
 // chooseWatches keeps the current parent, the sources of running fetches, and the ranking's prefix that contains two usable nodes. The
-// unusable ones in it stay watched for failback. While isStalled, one further node is probed in rotation.
-func (p *Policy) chooseWatches(isStalled bool) {
+// unusable ones in it stay watched for failback. While needsProbe, one further node is probed in rotation.
+func (p *Policy) chooseWatches(needsProbe bool) {
 	previous := p.watched
 	p.watched = nil
 	watch := func(candidate *parent) {
@@ -294,7 +297,7 @@ func (p *Policy) chooseWatches(isStalled bool) {
 		}
 	}
 	rest := p.ranking[prefixLength:]
-	probe := p.chooseProbe(rest, isStalled)
+	probe := p.chooseProbe(rest, needsProbe)
 	for _, candidate := range rest {
 		if candidate == p.current || candidate == probe || candidate.isSource {
 			watch(candidate)
@@ -305,17 +308,4 @@ func (p *Policy) chooseWatches(isStalled bool) {
 			watch(removed)
 		}
 	}
-}
-
-func (p *Policy) chooseProbe(candidates []*parent, isStalled bool) *parent {
-	if !isStalled || len(candidates) == 0 {
-		p.probeIndex, p.probeUntil, p.probeDuration = -1, 0, 0
-		return nil
-	}
-	// A probed node that is ahead stays until the record arrives or its deadline passes.
-	if p.clock >= p.probeUntil && (p.probeIndex < 0 || !candidates[p.probeIndex%len(candidates)].isAhead) {
-		p.probeDuration = min(max(p.probeDuration*5/4, minProbeDuration), maxProbeDuration)
-		p.probeIndex, p.probeUntil = p.probeIndex+1, p.clock+p.probeDuration
-	}
-	return candidates[p.probeIndex%len(candidates)]
 }

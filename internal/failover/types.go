@@ -164,6 +164,8 @@ type Decision struct {
 	OverloadMargin time.Duration
 	// FailoverMargin is the greater of OverloadMargin and the margin that Parent announces. The caller announces it.
 	FailoverMargin time.Duration
+	// CoversUpperTier is the value of peer.Announcement.CoversUpperTier. The caller announces it.
+	CoversUpperTier bool
 	// LacksOrigin is true if no watched node leads to a ready origin. The caller announces it.
 	LacksOrigin bool
 	// IsOriginUnconfirmed is true if no ready watched node announces ConfirmsOrigin. The caller announces its negation.

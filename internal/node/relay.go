@@ -29,6 +29,7 @@ func (n *Node) newUpstream(cluster *config.Cluster) *upstream.Upstream {
 			n.audience.SetLacksOrigin(lacksOrigin)
 			n.peers.SetOriginContact(lacksOrigin, isUnconfirmed)
 		},
+		OnCoverage:      n.peers.SetCoversUpperTier,
 		OnCatalogChange: n.peers.Refresh,
 	})
 }

@@ -15,6 +15,8 @@ const (
 	reportEncoding = "gzip"
 	// reportCompressionLevel is the lowest at which compress/flate keeps its history across short writes.
 	reportCompressionLevel = 2
+	// A watch without summaries has only short lines, and saves the compressor, whose tables take 1 MB.
+	minCompressedLineBytes = 256
 	// gzipFirstByte is a control character, so no JSON text contains it.
 	gzipFirstByte = 0x1f
 )
@@ -29,7 +31,7 @@ type reportWriter struct {
 }
 
 func (w *reportWriter) Write(line []byte) (int, error) {
-	if !w.mayCompress.Load() {
+	if w.compressor == nil && (len(line) < minCompressedLineBytes || !w.mayCompress.Load()) {
 		return w.destination.Write(line)
 	}
 	if w.compressor == nil {

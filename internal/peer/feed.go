@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"encoding/json"
+	"reflect"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/cache"
@@ -20,36 +21,47 @@ type feed struct {
 	version      uint64
 	announcement Announcement
 	topics       Topics
-	// lines is what a watcher that has the previous version receives, encoded once.
+	// lines is what a watcher with compactParameter receives if it has the previous version, encoded once.
 	lines []byte
 }
 
 // getLines returns the message for a watcher that has received sent, which is nil at first.
-func (f *feed) getLines(sent *feed) []byte {
-	if sent != nil && sent.version+1 == f.version {
+func (f *feed) getLines(sent *feed, isCompact bool) []byte {
+	if isCompact && sent != nil && sent.version+1 == f.version {
 		return f.lines
 	}
-	return f.encodeChanges(sent)
+	return f.encodeChanges(sent, isCompact)
 }
 
-func (f *feed) encodeChanges(sent *feed) []byte {
+func (f *feed) encodeChanges(sent *feed, isCompact bool) []byte {
 	message := watchMessage{Announcement: &f.announcement, Topics: f.topics}
 	if sent != nil {
-		message.Announcement, message.Topics = nil, f.topics.diff(sent.topics)
-		update, previous := f.announcement, sent.announcement
-		update.Streams = update.Streams.diff(previous.Streams)
-		message.Advances = update.Streams.extractAdvances(previous.Streams)
-		if len(update.Streams)+len(message.Advances) > 0 || update.Ready != previous.Ready || update.Draining != previous.Draining ||
-			update.LacksOrigin != previous.LacksOrigin || update.ConfirmsOrigin != previous.ConfirmsOrigin || update.SummaryMode != previous.SummaryMode ||
-			update.SchedulingDelay != previous.SchedulingDelay || update.ProgressBytes != previous.ProgressBytes {
-			message.Update = &update
-		}
-		if message.Update == nil && message.Topics == nil {
+		message = describeChanges(f.announcement, sent.announcement, isCompact)
+		if message.Topics = f.topics.diff(sent.topics); message.Update == nil && message.Steps == nil && message.Topics == nil {
 			return []byte{'\n'}
 		}
 	}
 	line, _ := json.Marshal(message) // The message has only types that always encode.
 	return append(line, '\n')
+}
+
+// describeChanges returns the Update and the Steps that turn previous into present.
+func describeChanges(present, previous Announcement, isCompact bool) (message watchMessage) {
+	present.Streams = present.Streams.diff(previous.Streams)
+	changes := steps{FailoverMargin: present.FailoverMargin}
+	if isCompact {
+		changes.Streams = present.Streams.extractSteps(previous.Streams)
+		changes.ProgressBytes, present.ProgressBytes = present.ProgressBytes-previous.ProgressBytes, previous.ProgressBytes
+	}
+	if len(changes.Streams) > 0 || changes.ProgressBytes != 0 {
+		message.Steps = &changes
+	}
+	// A change of FailoverMargin alone is not sent.
+	previous.Streams, previous.FailoverMargin = Catalog{}, present.FailoverMargin
+	if !reflect.DeepEqual(present, previous) {
+		message.Update = &present
+	}
+	return message
 }
 
 // runFeed wakes all watchers together: shortly after a change, and after HeartbeatInterval without one.
@@ -95,8 +107,9 @@ func (s *Server) runFeed(ctx context.Context) {
 			SchedulingDelay: meter.observe(dueAt, time.Now()), ProgressBytes: s.progressBytes.Load(), FailoverMargin: time.Duration(s.failoverMargin.Load()),
 			Ready: s.source.State() == cache.StateServing, Draining: s.isDraining.Load(), Streams: s.source.BuildCatalog(),
 			LacksOrigin: s.lacksOrigin.Load(), ConfirmsOrigin: !s.isOriginUnconfirmed.Load(), SummaryMode: s.getSummaryMode(),
+			CoversUpperTier: s.coversUpperTier.Load(),
 		}}
-		current.lines = current.encodeChanges(previous)
+		current.lines = current.encodeChanges(previous, true)
 		s.feed.Store(current)
 		s.feedChanged.Notify()
 		previous = current

@@ -67,6 +67,9 @@ func (s *LinkState) apply(message watchMessage) {
 		update.Streams.applyAdvances(message.Advances)
 		s.Announcement = *update
 	}
+	if message.Steps != nil {
+		s.Announcement = s.Announcement.applySteps(*message.Steps)
+	}
 }
 
 // Link keeps a connection and a watch open to one node, and reconnects until Close.
@@ -147,7 +150,7 @@ func (l *Link) watch(ctx context.Context) error {
 		go l.options.OnConnect(ctx, conn)
 	}
 
-	response, err := conn.Do(ctx, http.MethodPost, "/v1/watch?"+l.options.ComputeTopicDigests.computeDigests().Encode(), reports)
+	response, err := conn.Do(ctx, http.MethodPost, "/v1/watch?"+compactParameter+"&"+l.options.ComputeTopicDigests.computeDigests().Encode(), reports)
 	if err != nil {
 		return fmt.Errorf("open watch: %w", err)
 	}
@@ -168,7 +171,7 @@ func (l *Link) watch(ctx context.Context) error {
 		// Topics come first, so that a node knows the revocations before it serves.
 		message.Topics.notify(l.options.OnPublished)
 		state.apply(message.watchMessage)
-		if message.Announcement != nil || message.Update != nil {
+		if message.Announcement != nil || message.Update != nil || message.Steps != nil {
 			l.publish(state)
 		}
 		if message.Announcement != nil {

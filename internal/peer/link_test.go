@@ -16,7 +16,7 @@ func TestRoundTripTimeRecoversAfterASlowConnect(t *testing.T) {
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/v1/watch" {
 			time.Sleep(connectDelay)
-			w.Write(new(feed).getLines(nil))
+			w.Write(new(feed).getLines(nil, true))
 			http.NewResponseController(w).Flush()
 			<-r.Context().Done()
 		}

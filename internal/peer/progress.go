@@ -46,3 +46,10 @@ func (s *Server) SetOriginContact(lacksOrigin, isUnconfirmed bool) {
 		s.Refresh()
 	}
 }
+
+// SetCoversUpperTier sets Announcement.CoversUpperTier.
+func (s *Server) SetCoversUpperTier(covers bool) {
+	if s.coversUpperTier.Swap(covers) != covers {
+		s.Refresh()
+	}
+}

@@ -41,6 +41,8 @@ type Announcement struct {
 	// ConfirmsOrigin is true for an origin, and below a ready node that announces it. A node of an earlier release announces
 	// neither field, whether or not it leads to an origin.
 	ConfirmsOrigin bool `json:"confirms_origin,omitempty"`
+	// CoversUpperTier is true if no sibling of the node can get newer records from above, so its children need not look for one.
+	CoversUpperTier bool `json:"covers_upper_tier,omitempty"`
 	// SummaryMode tells what the node needs in Report.Summaries.
 	SummaryMode SummaryMode `json:"summaries,omitempty"`
 	// Draining asks the children to move to another parent.
@@ -75,7 +77,8 @@ type watchMessage struct {
 	Announcement *Announcement `json:"announcement,omitempty"`
 	// Update replaces the announcement, except that its Streams are the result of Catalog.diff.
 	Update *Announcement `json:"update,omitempty"`
-	// Advances apply after Update.
+	// Steps and Advances apply after Update.
+	Steps    *steps   `json:"steps,omitempty"`
 	Advances advances `json:"advances,omitempty"`
 	Topics   Topics   `json:"topics,omitempty"`
 }

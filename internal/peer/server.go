@@ -75,13 +75,13 @@ type Server struct {
 	bytesSent    prometheus.Counter
 	watchBytes   prometheus.Counter
 
-	isDraining                       atomic.Bool
-	lacksOrigin, isOriginUnconfirmed atomic.Bool
-	needsAllSummaries                atomic.Bool
-	fetchCount                       atomic.Int64
-	progressBytes                    atomic.Int64
-	failoverMargin                   atomic.Int64
-	stop                             context.CancelFunc
+	isDraining                         atomic.Bool
+	lacksOrigin, isOriginUnconfirmed   atomic.Bool
+	needsAllSummaries, coversUpperTier atomic.Bool
+	fetchCount                         atomic.Int64
+	progressBytes                      atomic.Int64
+	failoverMargin                     atomic.Int64
+	stop                               context.CancelFunc
 
 	feed        atomic.Pointer[feed]
 	feedChanged cache.Notifier

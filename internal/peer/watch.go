@@ -86,7 +86,7 @@ func (s *Server) serveWatch(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Accept-Encoding", reportEncoding)
 	controller := http.NewResponseController(w)
 	var sent *feed
-	startedAt := time.Now()
+	startedAt, isCompact := time.Now(), r.URL.Query().Has(compactParameter)
 	for {
 		select {
 		case <-ctx.Done():
@@ -99,7 +99,7 @@ func (s *Server) serveWatch(w http.ResponseWriter, r *http.Request) {
 		if sent == nil {
 			sending.topics = current.topics.omitEqualGroups(s.topicDigester.computeDigests(), r.URL.Query())
 		}
-		count, err := fmt.Fprintf(w, "%s%s", formatTimestamp(time.Since(startedAt)), sending.getLines(sent))
+		count, err := fmt.Fprintf(w, "%s%s", formatTimestamp(time.Since(startedAt)), sending.getLines(sent, isCompact))
 		sent = current
 		if err != nil || controller.Flush() != nil {
 			return

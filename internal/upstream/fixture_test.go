@@ -107,7 +107,7 @@ func newFixture(t *testing.T) *fixture {
 		ClientTLS: issueBundle("shield-1", credentials.RoleShield).ClientTLS,
 		Fetches:   f.fetches, Failovers: prometheus.NewCounter(prometheus.CounterOpts{Name: "failovers"}),
 		BuildSummaries: func(peer.SummaryMode) []peer.Summary { return nil }, OnConnect: func(context.Context, string, *peer.Conn) {},
-		OnWatchesChange: func([]string) {}, OnCatalogChange: func() {}, OnProgress: func(int64) {}, OnMargin: func(time.Duration) {},
+		OnWatchesChange: func([]string) {}, OnCoverage: func(bool) {}, OnCatalogChange: func() {}, OnProgress: func(int64) {}, OnMargin: func(time.Duration) {},
 		OnOriginContact: func(bool, bool) {},
 	})
 	t.Cleanup(func() {

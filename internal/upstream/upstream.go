@@ -80,6 +80,8 @@ type Options struct {
 	OnMargin func(margin time.Duration)
 	// OnOriginContact receives failover.Decision.LacksOrigin and IsOriginUnconfirmed. It must not block.
 	OnOriginContact func(lacksOrigin, isUnconfirmed bool)
+	// OnCoverage receives failover.Decision.CoversUpperTier. It must not block.
+	OnCoverage func(coversUpperTier bool)
 	// OnCatalogChange is called when the result of BuildCatalog or State changes for a reason other than
 	// an insertion into Store. It must not block.
 	OnCatalogChange func()
@@ -287,6 +289,7 @@ func (u *Upstream) runPass(ctx context.Context, now time.Time) {
 	}
 	u.options.OnMargin(u.decision.FailoverMargin)
 	u.options.OnOriginContact(u.decision.LacksOrigin, u.decision.IsOriginUnconfirmed)
+	u.options.OnCoverage(u.decision.CoversUpperTier)
 	if u.decision.ProgressBytes > 0 {
 		u.options.OnProgress(u.decision.ProgressBytes)
 	}

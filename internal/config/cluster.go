@@ -159,6 +159,15 @@ func (c *Cluster) FindNode(name string) (Node, bool) {
 	return c.Nodes[index], true
 }
 
+// IndexNodes maps each name to its element of c.Nodes. It replaces FindNode in a loop over thousands of nodes.
+func (c *Cluster) IndexNodes() map[string]*Node {
+	nodesByName := make(map[string]*Node, len(c.Nodes))
+	for index := range c.Nodes {
+		nodesByName[c.Nodes[index].Name] = &c.Nodes[index]
+	}
+	return nodesByName
+}
+
 // ListEnabledNodes returns the enabled nodes of tier in file order.
 func (c *Cluster) ListEnabledNodes(tier Tier) []Node {
 	var nodes []Node

@@ -96,7 +96,9 @@ func (n *Node) buildReport() *status.Report {
 		report.MisplacedAddresses = *misplaced
 	}
 	report.Cipher, report.MissingKernelSettings = n.getCipherName(), n.listMissingKernelSettings()
-	report.RestartKeys = config.ListRestartKeys(n.startCluster, n.cluster.Load(), n.self.Name)
+	if keys := n.restartKeys.Load(); keys != nil {
+		report.RestartKeys = *keys
+	}
 	report.Draining = n.isDraining.Load()
 	if err := n.CheckReady(); err != nil {
 		report.NotReady = err.Error()

@@ -51,7 +51,9 @@ type Node struct {
 	startCluster *config.Cluster
 	startedAt    time.Time
 	cluster      atomic.Pointer[config.Cluster]
-	bundle       *credentials.Bundle
+	// restartKeys is the result of config.ListRestartKeys at the last reload, or nil.
+	restartKeys atomic.Pointer[[]string]
+	bundle      *credentials.Bundle
 
 	registry *prometheus.Registry
 	counters counters
@@ -193,7 +195,8 @@ func (n *Node) Reload() error {
 	applyViewerSettings()
 	n.setRoutingNetwork(cluster)
 	n.cluster.Store(cluster)
-	if keys := config.ListRestartKeys(n.startCluster, cluster, self.Name); len(keys) > 0 {
+	keys := config.ListRestartKeys(n.startCluster, cluster, self.Name)
+	if n.restartKeys.Store(&keys); len(keys) > 0 {
 		n.logger.Warn("some changes apply only after a restart", "keys", keys)
 	}
 	n.openPendingPeerPort(self.PeerListen)

@@ -43,10 +43,13 @@ type neighbor struct {
 func (o *Origin) SetNeighbors(configured []Neighbor) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	configuredByName := make(map[string]Neighbor, len(configured))
+	for _, other := range configured {
+		configuredByName[other.Name] = other
+	}
 	for name, present := range o.neighbors {
-		if !slices.ContainsFunc(configured, func(other Neighbor) bool {
-			return other.Neighbor == present.Neighbor.Neighbor && other.Address == present.Address && other.IntermediateTierCount == present.IntermediateTierCount
-		}) {
+		other := configuredByName[name]
+		if other.TLS = present.TLS; other != present.Neighbor {
 			present.cancel()
 			delete(o.neighbors, name)
 			o.replica.RemoveNeighbor(name)

@@ -39,9 +39,10 @@ func NewTracker(started *config.Cluster, clientTLS func(nodeName string) *tls.Co
 func (t *Tracker) Reload(cluster *config.Cluster, dialed []config.Node) {
 	t.Close()
 	var previousNodes, deferredNodes []config.Node
+	appliedByName := t.applied.IndexNodes()
 	for _, node := range dialed {
-		if previous, exists := t.applied.FindNode(node.Name); exists && previous.PeerListen != node.PeerListen && previous.PeerAddress != node.PeerAddress {
-			previousNodes, deferredNodes = append(previousNodes, previous), append(deferredNodes, node)
+		if previous, exists := appliedByName[node.Name]; exists && previous.PeerListen != node.PeerListen && previous.PeerAddress != node.PeerAddress {
+			previousNodes, deferredNodes = append(previousNodes, *previous), append(deferredNodes, node)
 		}
 	}
 	t.applied = cluster

@@ -82,8 +82,9 @@ func (t *Tree) findProblems(cluster *config.Cluster, reports map[string]*Report,
 	}
 
 	var unknownNames []string
+	nodesByName := cluster.IndexNodes()
 	for name := range reports {
-		if _, found := cluster.FindNode(name); !found {
+		if nodesByName[name] == nil {
 			unknownNames = append(unknownNames, name)
 		}
 	}

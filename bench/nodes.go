@@ -110,8 +110,12 @@ func (r *nodesRun) startTree(ctx context.Context, d *deployment) error {
 		return err
 	}
 	fmt.Printf("%d nodes were ready after %.1f s\n", len(r.cluster.ListNodes()), time.Since(startedAt).Seconds())
+	return r.startEncoders(startContext, d)
+}
+
+func (r *nodesRun) startEncoders(ctx context.Context, d *deployment) error {
 	for range 2 {
-		publisher, err := r.cluster.StartPublisher(startContext)
+		publisher, err := r.cluster.StartPublisher(ctx)
 		if err != nil {
 			return err
 		}

@@ -33,6 +33,9 @@ var usageColumns = [...]string{"millicores", "control sent kB/s", "control recei
 func readTreeUsage(ctx context.Context, cluster *localcluster.Cluster) map[string]nodeUsage {
 	usages := map[string]nodeUsage{}
 	for _, node := range cluster.ListNodes() {
+		if node.GetState() != localcluster.StateRunning {
+			continue
+		}
 		process, _ := procfs.NewProc(node.GetPID()) // An error repeats in the next calls.
 		stat, statError := process.Stat()
 		transfers, transferError := process.IO()
@@ -69,6 +72,9 @@ func printTierUsage(before, after map[string]nodeUsage) {
 				}
 				columns[len(usageColumns)] = append(columns[len(usageColumns)], float64(last.residentBytes)/1e6)
 			}
+		}
+		if len(columns[0]) == 0 {
+			continue
 		}
 		fmt.Fprint(table, tier)
 		for _, values := range columns {

@@ -99,8 +99,12 @@ func (c *Cluster) applyConfig(settings *config.Cluster) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.config = settings
+	hasProcess := map[string]bool{}
+	for _, node := range c.nodes {
+		hasProcess[node.Name] = true
+	}
 	for _, node := range settings.Nodes {
-		if !slices.ContainsFunc(c.nodes, func(candidate *Node) bool { return candidate.Name == node.Name }) {
+		if !hasProcess[node.Name] {
 			process := c.newProcess(node.Name, node.AdminURL+"/readyz", "node", "--name", node.Name)
 			process.IsSupervised = node.Tier == config.TierEdge
 			c.nodes = append(c.nodes, &Node{Node: node, Process: process})

@@ -85,8 +85,6 @@ type Status struct {
 	// further sessions from other edges that are expected to fit.
 	JoinRoom    int `json:"-"`
 	SessionRoom int `json:"-"`
-	// BusyRange is the number of sessions that fit between half of the join limit and all of it.
-	BusyRange int `json:"-"`
 	// ArrivalRate is the joins, moves and returns a second whose handshakes and catch-up the spare budget pays for.
 	ArrivalRate int `json:"-"`
 	// IsFull is true if joins are refused.
@@ -149,7 +147,6 @@ func (m *Measurements) computeStatus(isLate bool) Status {
 		Utilization:         m.Budget.computeUtilization(demand),
 		DemandBitsPerSecond: int64(math.Round(8 * demand.ByteRate)),
 	}
-	status.BusyRange = max(status.JoinRoom-countRoom(meanDemand, priority{1, 1, joinShare / 2, true, false}), 0)
 	if status.IsFull {
 		status.JoinRoom = min(status.JoinRoom, 0)
 	} else {
@@ -188,6 +185,12 @@ const (
 	MoveOverloaded
 	// MoveFull means that the node has found its limit between the session's join and its first request.
 	MoveFull
+	// MoveUnavailable means that the node drains, or that the session's stream reaches it late or not at all.
+	MoveUnavailable
+	// MoveMisdirected is MoveUnavailable for a session that another edge has forwarded.
+	MoveMisdirected
+	// MoveDisplaced means that an earlier failure or overload may have left the session on a worse edge.
+	MoveDisplaced
 )
 
 // Action is what a late node asks of a session.

@@ -19,7 +19,7 @@ const (
 	// legacyLoadTopic and legacyURLTopic go up. Followed by a slash and a zone, they come down, as does legacySummaryTopic.
 	legacyLoadTopic, legacyURLTopic, legacySummaryTopic, legacySubscriptionTopic = "loads", "edges", "zones", "subscriptions"
 	// A record is the ID (4 bytes), the version and the health bit (6), JoinRoom (3), SessionRoom (3), flags (2) and the
-	// join limit (2). Both rooms have maxRoom added. The flags are IsSlow, and above it BusyRange in sixteenths of the limit.
+	// join limit (2). Both rooms have maxRoom added. The flags are IsSlow, and above it a field that is no longer used.
 	legacyRecordSize, legacyMaxFlags = 20, 17
 	// A URL record is the ID (4), the version (8), the zone's ID (2), the URL's length (2), Registration.Details (12),
 	// the length of the zone's name (2), the URL and that name.
@@ -108,7 +108,7 @@ func (s *legacyState) mergeSummary(zone zoneKey, message []byte, now time.Time) 
 	}
 	summary := legacySummary{version: version, receivedAt: now, zoneFigures: zoneFigures{hasTotals: true}}
 	totals := &summary.totals
-	for index, number := range []*int{&totals.JoinRoom, &totals.SessionRoom, &totals.HealthyCount, &totals.OpenCount, &totals.BusyRange, &totals.SlowCount} {
+	for index, number := range []*int{&totals.JoinRoom, &totals.SessionRoom, &totals.HealthyCount, &totals.OpenCount, new(int), &totals.SlowCount} {
 		*number = int(int32(binary.BigEndian.Uint32(message[8+4*index:])))
 	}
 	summary.defaultStatus, summary.exceptions = (&reader{rest: message[legacySummaryHeaderSize-1:]}).readExceptions()
@@ -194,7 +194,7 @@ func appendLegacyRecord(message []byte, r Record) []byte {
 	message = binary.BigEndian.AppendUint64(message, uint64(r.ID)<<32|state>>16)
 	message = binary.BigEndian.AppendUint64(message, state<<48|encodeRoom(r.JoinRoom)<<24|encodeRoom(r.SessionRoom))
 	joinLimit := min(r.GetJoinLimit(), math.MaxUint16)
-	flags := min((r.BusyRange+joinLimit/32)/max(joinLimit/16, 1), legacyMaxFlags>>1)<<1 | r.getStatus().countFlag(statusSlow)
+	flags := r.getStatus().countFlag(statusSlow)
 	return binary.BigEndian.AppendUint32(message, uint32(flags<<16|joinLimit))
 }
 
@@ -207,7 +207,7 @@ func decodeLegacyRecord(encoded []byte) Record {
 		flags = 0
 	}
 	return Record{ID: EdgeID(head >> 32), version: state >> 1, Load: Load{
-		Viewers: max(joinLimit-joinRoom, 0), JoinRoom: joinRoom, SessionRoom: decodeRoom(tail), BusyRange: joinLimit / 16 * (flags >> 1),
+		Viewers: max(joinLimit-joinRoom, 0), JoinRoom: joinRoom, SessionRoom: decodeRoom(tail),
 		IsHealthy: state&1 != 0, IsSlow: flags&1 != 0,
 	}}
 }

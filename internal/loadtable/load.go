@@ -22,17 +22,15 @@ type Load struct {
 	ArrivalRate int
 	// Utilization is the used percentage of the edge's measured capacity.
 	Utilization int
-	// BusyRange is the number of viewers at the top of the join limit who would be better served by an emptier edge.
-	BusyRange int
 	// IsHealthy is true if the edge serves playlists and is not draining.
 	IsHealthy bool
-	// IsSlow is true if the edge is falling behind, was late recently, or makes new connections wait.
+	// IsSlow is true if the edge is falling behind or makes new connections wait.
 	IsSlow bool
 }
 
 // listNumbers returns the numeric fields in their order on the wire.
-func (l *Load) listNumbers() [6]*int {
-	return [...]*int{&l.Viewers, &l.JoinRoom, &l.SessionRoom, &l.ArrivalRate, &l.Utilization, &l.BusyRange}
+func (l *Load) listNumbers() [5]*int {
+	return [...]*int{&l.Viewers, &l.JoinRoom, &l.SessionRoom, &l.ArrivalRate, &l.Utilization}
 }
 
 // GetJoinLimit returns the number of viewers up to which the edge admits joins, and at least 1.
@@ -107,14 +105,14 @@ type Totals struct {
 	// OpenCount, SessionOpenCount and SlowCount count the healthy edges with join room, with session room, and with IsSlow.
 	HealthyCount, OpenCount, SessionOpenCount, SlowCount int
 
-	Viewers, JoinRoom, SessionRoom, ArrivalRate, Utilization, BusyRange int
+	Viewers, JoinRoom, SessionRoom, ArrivalRate, Utilization int
 }
 
 // listNumbers returns the fields in their order on the wire.
-func (t *Totals) listNumbers() [10]*int {
+func (t *Totals) listNumbers() [9]*int {
 	return [...]*int{
 		&t.HealthyCount, &t.OpenCount, &t.SessionOpenCount, &t.SlowCount,
-		&t.Viewers, &t.JoinRoom, &t.SessionRoom, &t.ArrivalRate, &t.Utilization, &t.BusyRange,
+		&t.Viewers, &t.JoinRoom, &t.SessionRoom, &t.ArrivalRate, &t.Utilization,
 	}
 }
 
@@ -122,7 +120,7 @@ func (l Load) getTotals() Totals {
 	s := l.getStatus()
 	return Totals{
 		s.countFlag(statusHealthy), s.countFlag(statusJoinRoom), s.countFlag(statusSessionRoom), s.countFlag(statusSlow),
-		l.Viewers, l.JoinRoom, max(l.SessionRoom, 0), l.ArrivalRate, l.Utilization, l.BusyRange,
+		l.Viewers, l.JoinRoom, max(l.SessionRoom, 0), l.ArrivalRate, l.Utilization,
 	}
 }
 
@@ -167,3 +165,6 @@ func (t Totals) getCommonStatus() status {
 	return statusHealthy | statusSessionRoom.selectIf(isCommon(t.SessionOpenCount)) |
 		statusJoinRoom.selectIf(isCommon(t.OpenCount)) | statusSlow.selectIf(isCommon(t.SlowCount))
 }
+
+// Add adds the edges of other.
+func (t *Totals) Add(other Totals) { t.add(other, 1) }

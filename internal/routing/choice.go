@@ -2,7 +2,9 @@ package routing
 
 import (
 	"cmp"
+	"iter"
 	"math"
+	"math/bits"
 	"slices"
 )
 
@@ -23,61 +25,88 @@ func (r *Router) rankZones(s *snapshot, getRank func(*zoneView) (rank, room int)
 			choices = append(choices, zoneChoice{&s.views[index], rank, -math.Log(r.drawFraction()) / float64(room)})
 		}
 	}
-	slices.SortFunc(choices, func(a, b zoneChoice) int { return cmp.Or(b.rank-a.rank, cmp.Compare(a.order, b.order)) })
+	slices.SortFunc(choices, func(a, b zoneChoice) int { return cmp.Or(cmp.Compare(b.rank, a.rank), cmp.Compare(a.order, b.order)) })
 	return choices
 }
 
-// chooseEdge returns the better of two random other edges of z that isEligible accepts, or nil if there is none.
-// It prefers those whose loads are exact.
-func (r *Router) chooseEdge(s *snapshot, z *zone, isEligible func(*Edge, Load) bool) *Edge {
-	if z == s.self.zone && len(s.sample) < len(z.edges)-1 {
-		if best := r.chooseAmong(s, s.sample, isEligible); best != nil {
-			return best
-		}
+// penalty is a set of reasons against an edge. Each outweighs all earlier ones.
+type penalty uint
+
+const (
+	// penaltyAboveRate marks an edge that has had this router's share of its arrivals.
+	penaltyAboveRate penalty = 1 << iota
+	// A session that plays from its alternate, or from that machine, has no backup.
+	penaltyAlternateHost
+	penaltyAlternate
+	penaltyVisited
+	// The machine of an overloaded edge is probably overloaded too, and an edge in its reserve has little slack.
+	penaltyOwnHost
+	penaltyReserve
+	penaltySlow
+	penaltyIneligible
+)
+
+// selectIf returns p if condition is true, and else 0.
+func (p penalty) selectIf(condition bool) penalty {
+	if condition {
+		return p
 	}
-	return r.chooseAmong(s, z.edges, isEligible)
+	return 0
 }
 
-func (r *Router) chooseAmong(s *snapshot, edges []*Edge, isEligible func(*Edge, Load) bool) (best *Edge) {
-	for range 2 {
-		// Consecutive edges of a scan would favour those after a run of ineligible ones, so random draws come first.
-		for attempt, index := 0, 0; attempt < 2*len(edges); attempt++ {
-			if index = (index + 1) % len(edges); attempt < len(edges) {
-				index = r.drawIndex(len(edges))
+// maxCandidateCount bounds the eligible edges that one choice compares.
+const maxCandidateCount = 8
+
+// chooseEdge compares other edges of z in random order, until two have no penalty. It returns the emptiest of those with the least
+// penalty, or nil and penaltyIneligible. It prefers edges whose loads are exact.
+func (r *Router) chooseEdge(s *snapshot, z *zone, computePenalty func(*Edge, Load) penalty) (best *Edge, bestPenalty penalty) {
+	bestPenalty = penaltyIneligible
+	lists := [][]*Edge{s.sample, z.edges}
+	if z != s.self.zone || len(s.sample) == len(z.edges)-1 {
+		lists = lists[1:]
+	}
+	for _, edges := range lists {
+		candidateCount, flawlessCount := 0, 0
+		for edge := range r.shuffleEdges(edges) {
+			edgePenalty := computePenalty(edge, s.estimateLoad(edge))
+			if edgePenalty >= penaltyIneligible {
+				continue
 			}
-			if edge := edges[index]; edge != s.self && edge != best && isEligible(edge, s.getLoad(edge)) {
-				if best == nil || s.isBetter(edge, best) {
-					best = edge
-				}
+			if edgePenalty < bestPenalty || edgePenalty == bestPenalty && s.estimateFill(edge) < s.estimateFill(best) {
+				best, bestPenalty = edge, edgePenalty
+			}
+			if candidateCount++; edgePenalty == 0 {
+				flawlessCount++
+			}
+			if flawlessCount == 2 || candidateCount == maxCandidateCount {
 				break
 			}
 		}
+		if bestPenalty == 0 {
+			break
+		}
 	}
-	return best
+	return best, bestPenalty
 }
 
-// isBetter prefers the emptier edge, unless only one of the two is slow. A slow edge is empty because its viewers have had to leave.
-func (s *snapshot) isBetter(edge, other *Edge) bool {
-	if isOtherSlow := s.getLoad(other).IsSlow; isOtherSlow != s.getLoad(edge).IsSlow {
-		return isOtherSlow
+// shuffleEdges yields each of edges once, from a random start with a random stride. It takes constant time for each.
+func (r *Router) shuffleEdges(edges []*Edge) iter.Seq[*Edge] {
+	return func(yield func(*Edge) bool) {
+		// An odd stride visits every index below a power of two.
+		mask := 1<<bits.Len(uint(len(edges))) - 1
+		index, stride := r.drawIndex(max(len(edges), 1)), r.drawIndex(mask+1)|1
+		for range mask + 1 {
+			if index < len(edges) && !yield(edges[index]) {
+				return
+			}
+			index = (index + stride) & mask
+		}
 	}
-	return s.estimateFill(edge) < s.estimateFill(other)
-}
-
-// estimateFill returns the share of its join limit that edge would use with one more viewer, or 0 for an edge of another zone.
-func (s *snapshot) estimateFill(edge *Edge) float64 {
-	if edge.zone != s.self.zone {
-		return 0
-	}
-	load := s.loads[edge.index]
-	return float64(load.Viewers+int(s.sentCounts[edge.index].Load())+1) / float64(load.GetJoinLimit())
 }
 
 // sendViewer counts a viewer on target, and returns the redirect of its request, which came through via.
 func (s *snapshot) sendViewer(target *Edge, via Via) Hop {
-	if target.zone == s.self.zone {
-		s.sentCounts[target.index].Add(1)
-	}
+	s.sent.byEdge[target.index].increment()
 	return s.buildHop(target, via)
 }
 

@@ -61,12 +61,12 @@ func (i *isolation) update(s *snapshot, own Load, contact Contact, now time.Time
 
 // getZoneRoom returns the join room of this edge's zone, given its own load.
 func (s *snapshot) getZoneRoom(own Load) int {
-	return s.views[s.self.zone.index].joinRoom + own.JoinRoom
+	return s.getOwnZone().JoinRoom + own.JoinRoom
 }
 
 // hasNetworkRoom reports whether the network has join room that no displaced viewer needs.
 func (s *snapshot) hasNetworkRoom(own Load) bool {
-	room := s.network.joinRoom + own.JoinRoom
+	room := s.others.JoinRoom + own.JoinRoom
 	if s.isolation.isCutOff {
 		room -= max(s.getZoneRoom(own)-s.isolation.zoneRoom, 0)
 	}

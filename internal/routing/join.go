@@ -6,11 +6,15 @@ import (
 )
 
 const (
-	// localFillRatio is how much fuller than the better of two others an edge may be, and still admit a join that it could redirect.
-	localFillRatio = 1.05
-	// maxConcentration bounds the joins of an edge with room, as a multiple of an even share of its zone's. A zone in which
-	// few edges have room therefore passes most joins on. Those edges would be full long before their next report.
-	maxConcentration = 4
+	// An edge admits a join that it could redirect unless it is localFillRatio times as full as the better of two others. For
+	// a join that has been redirected already, it adds localFillMargin, because each redirect costs a handshake.
+	localFillRatio, localFillMargin = 1.05, 0.02
+	// minLastHopRoom is the room for each edge that a zone needs to be preferred for the last redirect. Other waiting joins compete for it.
+	minLastHopRoom = 12
+	// rankAboveRate is that of a zone that has had this edge's share of its arrivals. It is the lowest.
+	rankAboveRate = math.MinInt32
+	// maxRetryJitter spreads the joins that one report has misled. Otherwise the next report would mislead them together again.
+	maxRetryJitter = 300 * time.Millisecond
 )
 
 // Join is a request for a new session.
@@ -65,43 +69,52 @@ func (r *Router) RouteJoin(join Join) JoinRoute {
 	}
 	// This edge was chosen for room that it no longer has, so the other figures are out of date too.
 	if len(join.Via) > 0 && !hasOwnRoom && join.WaitTime < reportDelay {
-		return JoinRoute{RetryDelay: reportDelay - join.WaitTime}
+		return JoinRoute{RetryDelay: reportDelay - join.WaitTime + time.Duration(r.drawIndex(int(maxRetryJitter)))}
 	}
-	hasSkippedZone := false
 	for _, z := range r.rankZones(s, func(z *zoneView) (rank, room int) {
-		if room = z.joinRoom; z.zone == s.self.zone {
+		if room = z.JoinRoom; z.zone == s.self.zone {
 			room = s.getZoneRoom(own)
 		}
 		switch {
 		case z.zone == s.self.zone && hasOwnRoom && len(join.Via) > 0: // Another edge has chosen this zone.
 			return math.MaxInt32, room
-		case len(join.Via) == maxHopCount-1 && room < maxArrivalCount*len(z.edges): // Other waiting joins compete for that room, and this redirect is the last.
-			return 0, room
+		case !r.canSendJoin(s, z):
+			return rankAboveRate, room
+		case len(join.Via) == maxHopCount-1 && room < minLastHopRoom*len(z.edges):
+			return rankAboveRate + 1, room
 		}
 		return z.rankForJoin(join.ViewerZone), room
 	}) {
-		canAdmit := hasOwnRoom && z.zone == s.self.zone
-		if !canAdmit && join.WaitTime < silenceTimeout && r.drawIndex(max(z.healthyCount, 1)) >= maxConcentration*z.openCount {
-			hasSkippedZone = hasSkippedZone || z.openCount > 0
-			continue
-		}
-		target := r.chooseEdge(s, z.zone, func(_ *Edge, load Load) bool { return load.JoinRoom > 0 })
-		if canAdmit && (target == nil || s.isGoodChoice(own, target, join.Via)) {
+		target, _ := r.chooseEdge(s, z.zone, computeJoinPenalty)
+		if hasOwnRoom && z.zone == s.self.zone && (target == nil || s.isGoodChoice(own, target, join.Via)) {
 			target = s.self
 		}
-		switch {
-		case target == s.self && !join.NeedsRedirect:
-			return JoinRoute{IsLocal: true}
-		case target != nil && target != s.self && s.estimateFill(target) > 1 && join.WaitTime < reportDelay:
-			return JoinRoute{RetryDelay: reportDelay - join.WaitTime} // Earlier redirects may have filled it.
-		case target != nil:
-			return JoinRoute{Hop: s.sendViewer(target, join.Via)}
+		if target == nil {
+			continue
 		}
-	}
-	if hasSkippedZone {
-		return JoinRoute{RetryDelay: ExchangeInterval}
+		isLocal := target == s.self && !join.NeedsRedirect
+		// The whole network is above its arrival rate. The target would close the connection, and the viewer would come back at once.
+		isUnaffordable := !isLocal && z.rank == rankAboveRate && own.IsSlow
+		mayBeFull := target != s.self && s.estimateFill(target) > 1 // Earlier redirects may have filled it.
+		if (isUnaffordable || mayBeFull) && join.WaitTime < reportDelay {
+			return JoinRoute{RetryDelay: reportDelay - join.WaitTime}
+		} else if isUnaffordable {
+			return JoinRoute{} // Retry-After paces the retries.
+		}
+		if len(join.Via) == 0 {
+			s.sent.joinsByZone[z.index].increment()
+		}
+		if isLocal {
+			return JoinRoute{IsLocal: true}
+		}
+		return JoinRoute{Hop: s.sendViewer(target, join.Via)}
 	}
 	return JoinRoute{}
+}
+
+// computeJoinPenalty makes a slow edge the last choice. It looks empty because its viewers have had to leave.
+func computeJoinPenalty(_ *Edge, load Load) penalty {
+	return penaltyIneligible.selectIf(load.JoinRoom <= 0) | penaltySlow.selectIf(load.IsSlow)
 }
 
 // isGoodChoice reports whether this edge is about as empty as other. Joins from other zones reach all edges
@@ -110,19 +123,13 @@ func (s *snapshot) isGoodChoice(own Load, other *Edge, via Via) bool {
 	if isOtherSlow := s.getLoad(other).IsSlow; isOtherSlow != own.IsSlow {
 		return isOtherSlow
 	}
-	viewerCount := s.loads[s.self.index].Viewers + int(s.sentCounts[s.self.index].Load())
+	viewerCount, maxFill := s.own.Viewers+s.sent.byEdge[s.self.index].getSum(), localFillRatio*s.estimateFill(other)
 	if len(via) == 0 {
 		viewerCount = max(viewerCount, own.Viewers)
+	} else {
+		maxFill += localFillMargin
 	}
-	return float64(viewerCount)/float64(own.GetJoinLimit()) <= localFillRatio*s.estimateFill(other)
-}
-
-// findEdge returns the edge with the given ID, or this edge if there is none.
-func (s *snapshot) findEdge(id EdgeID) *Edge {
-	if edge := s.edgesByID[id]; edge != nil {
-		return edge
-	}
-	return s.self
+	return float64(viewerCount)/float64(own.GetJoinLimit()) <= maxFill
 }
 
 // FindHomeZone returns the zone with edges that is nearest to viewerZone, and whether the two are related at

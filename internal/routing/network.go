@@ -4,7 +4,7 @@
 // Package loadtable tells each edge the health of all others, the totals of each zone and a sample of its own zone's
 // loads. A Router chooses from a snapshot of them. The figures are about half a second old, so a choice
 // is only a proposal: the chosen edge admits the viewer or forwards it (see Via).
-// docs/routing.md states the model, and journal/design/capacity/routing-by-zone.md compares the alternatives.
+// docs/routing.md states the model, and journal/design/capacity/arrival-rates.md compares the alternatives.
 package routing
 
 import (
@@ -39,7 +39,7 @@ type Edge struct {
 	// IsDisabled is true for an edge that keeps its viewers and gets no new ones. Only a Table's Network lists such edges.
 	IsDisabled bool
 
-	// NewNetwork sets the remaining fields. index is the edge's index in zone.edges.
+	// NewNetwork sets the remaining fields. index numbers the edges of the Network.
 	ID     EdgeID
 	ZoneID ZoneID
 	zone   *zone
@@ -77,7 +77,7 @@ func NewNetwork(edges []Edge) *Network {
 			n.zones = append(n.zones, n.zonesByName[edge.Zone])
 		}
 		edge.ID, edge.ZoneID, edge.zone = edgeIDs[edge.Name], zoneIDs[edge.Zone], n.zonesByName[edge.Zone]
-		edge.index, edge.zone.edges = len(edge.zone.edges), append(edge.zone.edges, &edge)
+		edge.index, edge.zone.edges = len(n.edgesByID), append(edge.zone.edges, &edge)
 		n.edgesByName[edge.Name], n.edgesByID[edge.ID] = &edge, &edge
 		n.hasSharedURL, isURLTaken[edge.URL] = n.hasSharedURL || isURLTaken[edge.URL], true
 		if edge.IsDisabled {

@@ -209,43 +209,6 @@ func newSlowLoad(joinRoom, sessionRoom int) Load {
 	return load
 }
 
-func TestLateEdgeMovesSessionsOnlyIfTheOthersAreNotSlowToo(t *testing.T) {
-	for _, test := range []struct {
-		sibling, others Load
-		expected        bool
-	}{
-		{newHealthyLoad(0, 30), newHealthyLoad(0, 30), true},
-		{newSlowLoad(-30, 0), newHealthyLoad(20, 30), true},
-		{newSlowLoad(-30, 0), newHealthyLoad(-20, 5), false},
-		{newSlowLoad(20, 30), newSlowLoad(20, 30), false}, // They have stepped their viewers down.
-		{newSlowLoad(20, 30), newHealthyLoad(0, 30), false},
-	} {
-		n := newTestNetwork(newHealthyLoad(20, 30), "a", "a", "a", "b")
-		n.repeatLoad(ExchangeInterval, newSlowLoad(-1, 0), "0")
-		delay := n.routers["0"].GetMoveDelay(n.now)
-		if delay <= ExchangeInterval || delay > 2*ExchangeInterval {
-			t.Fatalf("expected a wait for the next reports, got %v", delay)
-		}
-		n.now = n.now.Add(delay)
-		n.setLoad(test.sibling, "1")
-		n.setLoad(test.others, "2", "3")
-		_, hasMoved := n.routers["0"].MoveExcess(newTestSession(1, "0", "3", "a"), true, n.now)
-		if delay = n.routers["0"].GetMoveDelay(n.now); hasMoved != test.expected || delay > 0 {
-			t.Errorf("expected %+v, got %t and a delay of %v", test, hasMoved, delay)
-		}
-	}
-}
-
-func TestEdgesThatSlowDownTogetherWaitForTheLastOneToNotice(t *testing.T) {
-	n := newTestNetwork(newHealthyLoad(50, 60), "a", "a", "a", "a")
-	for _, expected := range []bool{false, true} {
-		n.repeatLoad(time.Second, newSlowLoad(-1, 0), "0", "1", "2")
-		if _, hasMoved := n.routers["0"].MoveExcess(newTestSession(1, "0", "1", "a"), true, n.now); hasMoved != expected {
-			t.Errorf("expected a move to be %t, got %t", expected, hasMoved)
-		}
-	}
-}
-
 func TestEdgesOfOneSlowMachineMoveSessionsAtOnce(t *testing.T) {
 	n := newTestNetwork(newHealthyLoad(50, 60), "a", "a", "a", "a", "b", "b", "b", "b", "c", "c", "c", "c")
 	n.repeatLoad(time.Second, newSlowLoad(-1, 0), "0", "1", "2")

@@ -3,6 +3,8 @@ package routing
 import (
 	"slices"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/admission"
 )
 
 // Session describes the session of a media playlist request.
@@ -31,51 +33,99 @@ func (r *Router) FindForward(session Session, reload Reload, now time.Time) (Hop
 	return s.buildHop(target, session.Via), true
 }
 
+// Move is the request of a session that has a reason to leave this edge.
+type Move struct {
+	Reason admission.MoveReason
+	// IsPlaying is true if the session has played here until now.
+	IsPlaying bool
+	// Reload and IsReachable are the arguments of ReturnHome.
+	Reload      Reload
+	IsReachable func(Edge) bool
+}
+
+// Move chooses the edge on which session continues, or returns false if it stays. Call FindForward first.
+func (r *Router) Move(session Session, move Move, now time.Time) (Hop, bool) {
+	switch move.Reason {
+	case admission.MoveNone:
+		return Hop{}, false
+	case admission.MoveOverloaded:
+		return r.MoveExcess(session, move.IsPlaying, now)
+	case admission.MoveDisplaced:
+		return r.ReturnHome(session, move.Reload, move.IsReachable, now)
+	}
+	hop, exists := r.Forward(session, move.IsPlaying, now)
+	if !exists && move.Reason == admission.MoveMisdirected && len(session.Via) > 0 && !session.Via.IsFinal() {
+		s := r.current.Load()
+		sender := s.findEdge(session.Via[len(session.Via)-1]) // Via then keeps it from choosing this edge again.
+		return s.buildHop(sender, session.Via), s.getLoad(sender).IsHealthy
+	}
+	return hop, exists
+}
+
 // Forward chooses another edge for a session that this one cannot serve, and remembers it for FindForward.
 // isPlaying is true if the session has played here until now. It returns false if no edge has room.
 func (r *Router) Forward(session Session, isPlaying bool, now time.Time) (Hop, bool) {
-	return r.forwardTo(session, isPlaying, now, (*snapshot).isOnTime, func(*snapshot, *Edge) bool { return true })
+	return r.forwardSession(session, isPlaying, true, now)
 }
 
-// GetMoveDelay returns how long a late edge must wait for reports that are as new as its own first sign of lateness.
-// The first update after that sign has sent this edge's report, and the next one has received those of the same time.
-func (r *Router) GetMoveDelay(now time.Time) time.Duration {
-	if s := r.current.Load(); len(s.edgesByID) > 1 {
-		return s.onTimeAt.Add(2*ExchangeInterval + ExchangeInterval/10).Sub(now)
-	}
-	return 0
-}
-
-// MoveExcess is Forward for a session that a late edge cannot keep, but could step down. It never chooses a slow edge, so
-// nobody is passed around, and prefers join room in any zone, because an edge in its reserve has little slack. The reserve
-// covers one edge of a zone. If several are slow, they move sessions only while the network has join room for all of them.
+// MoveExcess is Forward for a session that an overloaded edge could also keep. It returns false unless an edge that is on time
+// can pay for the arrival, so the move never adds more work than it removes.
 func (r *Router) MoveExcess(session Session, isPlaying bool, now time.Time) (Hop, bool) {
-	s := r.current.Load()
-	isOnOtherHost := func(s *snapshot, edge *Edge) bool { return s.hasSlack(edge) && edge.Host != s.self.Host }
-	hasFewArrivals := func(s *snapshot, edge *Edge) bool {
-		return isOnOtherHost(s, edge) && (edge.zone != s.self.zone || s.sentCounts[edge.index].Load() < maxArrivalCount)
-	}
-	filters := []edgeFilter{hasFewArrivals, isOnOtherHost, (*snapshot).hasSlack}
-	// If several edges and a fifth of the network are slow, the cause may be common, and the others must first have served a burst and reported it.
-	isInDoubt := s.network.slowCount > 1 && 5*s.network.slowCount >= s.network.healthyCount && now.Sub(s.onTimeAt) < silenceTimeout+reportDelay &&
-		!s.isOnlyOwnHostSlow()
-	if isAlone := s.views[s.self.zone.index].slowCount == 0; isInDoubt || !isAlone && s.network.joinRoom <= 0 {
-		return Hop{}, false
-	} else if isAlone {
-		filters = append(filters, (*snapshot).isOnTime)
-	}
-	return r.forwardTo(session, isPlaying, now, filters...)
+	return r.forwardSession(session, isPlaying, false, now)
 }
 
-// isOnlyOwnHostSlow reports whether the other slow edges all share this edge's machine, and an edge of another machine is healthy.
-func (s *snapshot) isOnlyOwnHostSlow() bool {
-	var host zoneTotals
-	for _, edge := range s.edgesByID {
-		if edge.Host == s.self.Host && edge != s.self {
-			host.addLoad(s.getLoad(edge))
+func (r *Router) forwardSession(session Session, isPlaying, isRequired bool, now time.Time) (Hop, bool) {
+	if !isPlaying && session.Via.IsFinal() {
+		return Hop{}, false
+	}
+	s := r.current.Load()
+	entry, alternate := s.findEntry(session), s.findAlternate(session)
+	// Via may describe how the session once came here, and those edges may have room again. After a forward delay, their reports show that.
+	hasCurrentReports := isPlaying || len(session.Via) == 0 || session.Via.GetForwardDelay() > 0
+	computePenalty := func(edge *Edge, load Load) penalty {
+		isVisited := slices.Contains(session.Via, edge.ID)
+		if load.SessionRoom <= 0 || edge.URL == s.self.URL || isVisited && !hasCurrentReports {
+			return penaltyIneligible
+		}
+		sum := penaltySlow.selectIf(load.IsSlow) | penaltyVisited.selectIf(isVisited) |
+			penaltyAlternate.selectIf(edge == alternate) | penaltyAlternateHost.selectIf(edge.Host == alternate.Host)
+		isAffordable := r.canSendSession(s, edge, load, load.SessionRoom, s.others.SlowCount+1)
+		if isRequired {
+			return sum | penaltyAboveRate.selectIf(!isAffordable)
+		}
+		usesReserve := load.JoinRoom <= 0 || s.estimateFill(edge) > 1
+		return sum | penaltySlow.selectIf(!isAffordable) | penaltyReserve.selectIf(usesReserve) | penaltyOwnHost.selectIf(edge.Host == s.self.Host)
+	}
+	var best *Edge
+	bestPenalty := penaltySlow
+	if isRequired {
+		bestPenalty = penaltyIneligible
+	}
+	for _, z := range r.rankZones(s, func(z *zoneView) (rank, room int) {
+		switch {
+		case z.zone == alternate.zone && z.zone != entry.zone && session.Backup != 0:
+			rank = -2 // One failure would take both the session's edge and its alternate. It may also have happened already.
+		case hasCurrentReports:
+			rank = measureProximity(s.self.Zone, z.name)
+		case z.zone == entry.zone:
+			rank = -1 // A second full edge shows that the zone fills faster than it reports.
+		}
+		return rank, z.SessionRoom
+	}) {
+		if target, targetPenalty := r.chooseEdge(s, z.zone, computePenalty); targetPenalty < bestPenalty {
+			best, bestPenalty = target, targetPenalty
+		}
+		if bestPenalty == 0 {
+			break
 		}
 	}
-	return host.slowCount == s.network.slowCount && host.healthyCount < s.network.healthyCount
+	if best == nil {
+		return Hop{}, false
+	}
+	placed := r.placements.lockPlacement(session.Key, now)
+	defer placed.mu.Unlock()
+	s.sent.byEdge[best.index].increment()
+	return r.recordForward(s, placed, session, best, isPlaying), true
 }
 
 // SendBack returns a session for which no edge has room to its Primary, if that is slow and so has probably moved it.
@@ -85,42 +135,14 @@ func (r *Router) SendBack(session Session) (Hop, bool) {
 	return s.buildHop(primary, session.Via[:min(len(session.Via), maxHopCount-1)]), s.getLoad(primary).IsSlow
 }
 
-// edgeFilter reports whether an edge with room for a session is a suitable target.
-type edgeFilter func(*snapshot, *Edge) bool
-
-func (s *snapshot) isOnTime(edge *Edge) bool { return !s.getLoad(edge).IsSlow }
-
-// hasSlack reports whether edge is on time, and both it and its zone would be within their join limits with one more viewer.
-func (s *snapshot) hasSlack(edge *Edge) bool {
-	return s.views[edge.zone.index].joinRoom > 0 && s.isOnTime(edge) && s.getLoad(edge).JoinRoom > 0 && s.estimateFill(edge) <= 1
-}
-
-// forwardTo is Forward to an edge that the earliest possible one of filters accepts.
-func (r *Router) forwardTo(session Session, isPlaying bool, now time.Time, filters ...edgeFilter) (Hop, bool) {
-	s := r.current.Load()
-	for _, filter := range filters {
-		target := r.chooseSessionTarget(s, session, session.Via, isPlaying, filter)
-		// Via may describe how the session once came here, and those edges may have room again. After a forward delay, their reports show that.
-		if target == nil && session.Via != nil && (isPlaying || session.Via.GetForwardDelay() > 0) {
-			target = r.chooseSessionTarget(s, session, nil, isPlaying, filter)
-		}
-		if target != nil && (isPlaying || !session.Via.IsFinal()) {
-			placed := r.placements.lockPlacement(session.Key, now)
-			defer placed.mu.Unlock()
-			return r.recordForward(s, placed, session, target, isPlaying), true
-		}
-	}
-	return Hop{}, false
-}
-
 // recordForward sends session to target. isPlaying is true if it has played here until now.
 func (r *Router) recordForward(s *snapshot, placed *placement, session Session, target *Edge, isPlaying bool) Hop {
 	placed.target, placed.alternate, placed.wasForwarded = target.ID, s.findAlternate(session).ID, true
 	if isPlaying {
-		r.departureCounts[0].Add(1)
+		r.departures.increment()
 		session.Via = s.restartVia(session)
 	}
-	return s.sendViewer(target, session.Via)
+	return s.buildHop(target, session.Via)
 }
 
 // restartVia returns the Via with which a session that has played here moves. It keeps only the entry.
@@ -147,33 +169,4 @@ func (s *snapshot) findAlternate(session Session) *Edge {
 		}
 	}
 	return s.self
-}
-
-// chooseSessionTarget returns an edge with room in the best zone that is not in excluded, or nil.
-func (r *Router) chooseSessionTarget(s *snapshot, session Session, excluded Via, isPlaying bool, filter edgeFilter) *Edge {
-	entry, alternate := s.findEntry(session), s.findAlternate(session)
-	zones := r.rankZones(s, func(z *zoneView) (rank, room int) {
-		switch {
-		case z.zone == alternate.zone && z.zone != entry.zone && session.Backup != 0:
-			rank = -2 // One failure would take both the session's edge and its alternate. It may also have happened already.
-		case isPlaying || len(session.Via) == 0 || session.Via.GetForwardDelay() > 0:
-			rank = measureProximity(s.self.Zone, z.name)
-		case z.zone == entry.zone:
-			rank = -1 // A second full edge shows that the zone fills faster than it reports.
-		}
-		return rank, z.sessionRoom
-	})
-	// A session that plays from its alternate's machine has no backup, so every other edge is preferred.
-	for _, isIndependent := range []func(*Edge) bool{
-		func(edge *Edge) bool { return edge.Host != alternate.Host }, func(edge *Edge) bool { return edge != alternate }, func(*Edge) bool { return true },
-	} {
-		for _, z := range zones {
-			if target := r.chooseEdge(s, z.zone, func(edge *Edge, load Load) bool {
-				return load.SessionRoom > 0 && filter(s, edge) && isIndependent(edge) && edge.URL != s.self.URL && !slices.Contains(excluded, edge.ID)
-			}); target != nil {
-				return target
-			}
-		}
-	}
-	return nil
 }

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	simulatedJoinLimit = 1300
-	simulationStep     = loadtabletest.StepDuration
+	simulatedJoinLimit, simulatedArrivalRate = 1300, 400
+	simulationStep                           = loadtabletest.StepDuration
 	// linkDelay is the time from one node's message to its merging by another.
 	linkDelay, viewerRoundTrip = 30 * time.Millisecond, 50 * time.Millisecond
 )
@@ -101,7 +101,7 @@ func (s *simulation) startNode(node *simulatedNode) {
 }
 
 func (n *simulatedNode) getLoad() Load {
-	load := Load{Viewers: n.viewerCount, JoinRoom: n.joinLimit - n.viewerCount, SessionRoom: n.joinLimit*10/9 - n.viewerCount, IsHealthy: true}
+	load := Load{Viewers: n.viewerCount, JoinRoom: n.joinLimit - n.viewerCount, SessionRoom: n.joinLimit*10/9 - n.viewerCount, ArrivalRate: simulatedArrivalRate, IsHealthy: true}
 	if n.isLate {
 		load.JoinRoom, load.SessionRoom = min(load.JoinRoom, 0), 0
 	}

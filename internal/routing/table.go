@@ -139,17 +139,3 @@ func (v tableView) sumOtherEdges(network *Network, self *Edge) (totals loadtable
 	}
 	return totals, sample
 }
-
-// zoneTotals are the loadtable.Totals that routing uses.
-type zoneTotals struct{ joinRoom, sessionRoom, healthyCount, openCount, busyRange, slowCount int }
-
-func (t *zoneTotals) addTotals(other loadtable.Totals) {
-	t.joinRoom, t.sessionRoom, t.busyRange = t.joinRoom+other.JoinRoom, t.sessionRoom+other.SessionRoom, t.busyRange+other.BusyRange
-	t.healthyCount, t.openCount, t.slowCount = t.healthyCount+other.HealthyCount, t.openCount+other.OpenCount, t.slowCount+other.SlowCount
-}
-
-func (t *zoneTotals) addLoad(load Load) {
-	var added loadtable.Totals
-	added.AddLoad(load)
-	t.addTotals(added)
-}

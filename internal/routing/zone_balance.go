@@ -1,43 +1,61 @@
 package routing
 
 import (
+	"cmp"
 	"path"
 	"strings"
+
+	"github.com/segrelay/segrelay/internal/loadtable"
 )
 
-// A zone is busy if it uses busyMargin more of its busy range than its siblings do, which is about 5% of its capacity.
-// Without the margin, half of several equally loaded zones would pass their joins on.
-const busyMargin = 0.15
+// A fuller edge takes longer to send each segment, so zones with one parent path share their load. Both values are a Load.Utilization.
+const (
+	// Up to busyUtilization, an edge stays within its join limit if it loses half of its CPU.
+	busyUtilization = 36
+	// Without busyMargin, half of several equally loaded zones would pass their joins on.
+	busyMargin = 5
+)
 
-// computeBusyUse returns the share of busyRange that is in use. It is negative below that range, and 0 without one.
-func (t zoneTotals) computeBusyUse() float64 {
-	if t.busyRange == 0 {
-		return 0
-	}
-	return 1 - float64(t.joinRoom)/float64(t.busyRange)
+// zoneRating is derived from the totals of a zone and its siblings.
+type zoneRating struct {
+	// isBusy is true if the zone passes its joins to emptier siblings. hasSpareRoom, which returning sessions need, ends well before that.
+	isBusy, hasSpareRoom bool
+	// joinRate is the sum of the arrival rates of the edges that have join room.
+	joinRate float64
 }
 
-// compareZones sets isBusy and spareRoom of every zone, by comparing it with all zones that have the same parent path.
-func (s *snapshot) compareZones(own Load) {
-	totals, siblings := make([]zoneTotals, len(s.views)), map[string]zoneTotals{}
-	for index := range s.views {
-		if totals[index] = s.views[index].zoneTotals; index == s.self.zone.index {
-			totals[index].addLoad(own)
+func computeMeanUtilization(totals loadtable.Totals) float64 {
+	return float64(totals.Utilization) / float64(max(totals.HealthyCount, 1))
+}
+
+// rateZones sets the zoneRating of every zone. own is the load of this edge.
+func (s *snapshot) rateZones(own Load) {
+	s.own = own
+	totals, families := make([]loadtable.Totals, len(s.views)), map[string]loadtable.Totals{}
+	for index, view := range s.views {
+		if totals[index] = view.Totals; view.zone == s.self.zone {
+			totals[index].AddLoad(own)
 		}
-		parent := path.Dir(s.views[index].name)
-		siblings[parent] = zoneTotals{joinRoom: siblings[parent].joinRoom + totals[index].joinRoom, busyRange: siblings[parent].busyRange + totals[index].busyRange}
+		family := families[path.Dir(view.name)]
+		family.Add(totals[index])
+		families[path.Dir(view.name)] = family
 	}
 	for index, total := range totals {
-		view := &s.views[index]
-		meanUse := siblings[path.Dir(view.name)].computeBusyUse()
-		view.isBusy = total.computeBusyUse() > max(meanUse+busyMargin, 0)
-		view.spareRoom = total.joinRoom - int(max(1-max(meanUse, 0)+busyMargin, 0)*float64(total.busyRange))
+		family := families[path.Dir(s.views[index].name)]
+		utilization, familyUtilization := computeMeanUtilization(total), computeMeanUtilization(family)
+		hasNoSibling := family.HealthyCount == total.HealthyCount
+		s.views[index].zoneRating = zoneRating{
+			isBusy:       utilization > max(familyUtilization+busyMargin, busyUtilization),
+			hasSpareRoom: total.JoinRoom > 0 && (hasNoSibling || utilization < max(familyUtilization, busyUtilization)-busyMargin),
+			joinRate:     float64(total.OpenCount * cmp.Or(total.ArrivalRate/max(total.HealthyCount, 1), defaultArrivalRate)),
+		}
 	}
 }
 
-// sharesLoadWith reports whether z passes joins to other whenever it is busy.
+// sharesLoadWith reports whether z passes joins to other because of its load or its arrival rate, and not because of a limit or a failure.
 func (z *zoneView) sharesLoadWith(other *zone) bool {
-	return z.busyRange > 0 && path.Dir(z.name) == path.Dir(other.name)
+	isLoaded := computeMeanUtilization(z.Totals) > busyUtilization
+	return (isLoaded || z.JoinRoom > 0) && path.Dir(z.name) == path.Dir(other.name)
 }
 
 // rankForJoin returns a number that is greater for a better zone. A busy zone follows its siblings, and precedes all farther zones.

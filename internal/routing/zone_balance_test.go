@@ -5,16 +5,19 @@ import (
 	"time"
 )
 
+// measuredArrivalRate allows 12 arrivals in an arrivalWindow.
+const measuredArrivalRate = 24
+
 // newMeasuredLoad returns the load of an edge whose measured capacity is 1,000 viewers.
 func newMeasuredLoad(viewerCount int) Load {
-	return Load{Viewers: viewerCount, JoinRoom: 730 - viewerCount, SessionRoom: 900 - viewerCount, BusyRange: 330, IsHealthy: true}
+	return Load{Viewers: viewerCount, JoinRoom: 730 - viewerCount, SessionRoom: 900 - viewerCount, ArrivalRate: measuredArrivalRate, Utilization: viewerCount / 10, IsHealthy: true}
 }
 
 func TestBusyZonePassesJoinsOnlyToAnEmptierSibling(t *testing.T) {
 	for _, test := range []struct {
 		parisCount, romeCount int
 		expectedName          string
-	}{{390, 0, "1"}, {410, 0, "2"}, {600, 520, "1"}, {600, 480, "2"}, {720, 720, "1"}, {720, 730, "1"}, {730, 730, "0"}} {
+	}{{360, 0, "1"}, {370, 0, "2"}, {600, 520, "1"}, {600, 480, "2"}, {720, 720, "1"}, {720, 730, "1"}, {730, 730, "0"}} {
 		n := newTestNetwork(newMeasuredLoad(0), "us/east", "eu/paris", "eu/rome")
 		n.setLoad(newMeasuredLoad(test.parisCount), "1")
 		n.setLoad(newMeasuredLoad(test.romeCount), "2")
@@ -50,8 +53,8 @@ func TestLateEdgeOfASmallZoneSpreadsItsSessionsOverOtherZones(t *testing.T) {
 		hop, _ := n.routers["0"].MoveExcess(newTestSession(key, "0", "2", "a"), true, n.now)
 		counts[hop.Edge.Zone]++
 	}
-	if counts["a"] != maxArrivalCount || counts["c"] != 60-maxArrivalCount {
-		t.Errorf("expected %d of 60 sessions in zone a and the others in zone c, got %v", maxArrivalCount, counts)
+	if counts["a"] != 12 || counts["c"] != 60-12 {
+		t.Errorf("expected %d of 60 sessions in zone a and the others in zone c, got %v", 12, counts)
 	}
 }
 

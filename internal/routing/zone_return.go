@@ -1,9 +1,6 @@
 package routing
 
-import (
-	"sync/atomic"
-	"time"
-)
+import "time"
 
 const (
 	// returnDelay is how long a session plays on an edge before it may return. By then the
@@ -11,9 +8,6 @@ const (
 	returnDelay = 3 * time.Second
 	// maxRecoveryDelay limits the wait for an edge that was down. After a longer outage, clients have closed their old connections.
 	maxRecoveryDelay = 15 * time.Second
-	// returnReserveShare of the home zone's reserve is open to sessions that occupy the reserve here. Otherwise
-	// the last of them would compete with joins for the last room.
-	returnReserveShare = 0.1
 	// maxReturnedPlaylistCount bounds the memory of one return.
 	maxReturnedPlaylistCount = 32
 )
@@ -109,12 +103,13 @@ func (r *Router) ReturnHome(session Session, reload Reload, isReachable func(Edg
 	if state.lastReloadAt = now; state.isSteered || state.isDisabled || reload.IsOverdue || now.Before(state.returnAt) {
 		return Hop{}, false
 	}
-	// The check of an edge costs it a handshake too, so only a session within the budget starts one. Its next reload has the result.
+	// The check of an edge costs it a handshake too, so it counts as the arrival. Its next reload has the result.
 	target, checkedID := s.edgesByID[state.checkedTarget], state.checkedTarget
 	if state.checkedTarget = 0; target == nil || !s.getLoad(target).IsHealthy {
-		if target = r.chooseReturnTarget(s, session); target == nil || !s.takeReturnBudget(target) {
+		if target = r.chooseReturnTarget(s, session); target == nil {
 			return Hop{}, false
 		}
+		s.sent.byEdge[target.index].increment()
 	}
 	if !isReachable(*target) {
 		if checkedID == 0 {
@@ -129,47 +124,34 @@ func (r *Router) ReturnHome(session Session, reload Reload, isReachable func(Edg
 // chooseReturnTarget returns the edge to which session should move, or nil. In the zone of its alternate that
 // is only the alternate itself: after the failure of any other edge there, the player would try the same zone again.
 func (r *Router) chooseReturnTarget(s *snapshot, session Session) *Edge {
-	alternate, z := s.findAlternate(session), s.findZone(session.HomeZone)
-	isAway := z != nil && z.zone != s.self.zone && z.returnBudget.Load() > 0
-	isBesideAlternate := alternate.zone == s.self.zone && s.findEntry(session).zone != s.self.zone
-	// Nothing forces a return, so only a session that occupies the reserve here may use that of its target.
-	mayUseReserve := s.loads[s.self.index].JoinRoom < 0
-	hasRoom := func(_ *Edge, load Load) bool {
-		return !load.IsSlow && load.SessionRoom > 0 && (load.JoinRoom > 0 || mayUseReserve)
+	// Nothing forces a return, so only a session that occupies the reserve here may use that of its target. Those that
+	// have left no longer count, or each return into a reserve would cause several more.
+	mayUseReserve := s.own.JoinRoom+r.departures.getSum() < 0
+	computePenalty := func(edge *Edge, load Load) penalty {
+		room := load.JoinRoom
+		if mayUseReserve {
+			room = load.SessionRoom
+		} else if !s.views[edge.zone.index].hasSpareRoom {
+			return penaltyIneligible
+		}
+		// Every edge outside the zone may hold such sessions.
+		return penaltyIneligible.selectIf(!r.canSendSession(s, edge, load, room, max(len(s.edgesByID)-len(edge.zone.edges), 1)))
 	}
+	alternate, z := s.findAlternate(session), s.findZone(session.HomeZone)
+	isAway := z != nil && z.zone != s.self.zone && (z.hasSpareRoom || mayUseReserve && z.SessionRoom > 0)
+	isBesideAlternate := alternate.zone == s.self.zone && s.findEntry(session).zone != s.self.zone
 	if isAway && z.zone != alternate.zone {
-		return r.chooseEdge(s, z.zone, hasRoom)
-	} else if (isAway || isBesideAlternate) && hasRoom(alternate, s.getLoad(alternate)) {
+		target, _ := r.chooseEdge(s, z.zone, computePenalty)
+		return target
+	} else if (isAway || isBesideAlternate) && computePenalty(alternate, s.estimateLoad(alternate)) == 0 {
 		return alternate
 	}
 	return nil
-}
-
-// assignReturnBudgets sets how many sessions this edge may send to z and to each of its edges. Every edge outside a zone
-// sees the same room in it, so each takes an equal share, rounded at random.
-func (r *Router) assignReturnBudgets(s *snapshot, z *zoneView, own Load) {
-	room, outsideCount := z.spareRoom, max(len(s.edgesByID)-len(z.edges), 1)
-	if own.JoinRoom < 0 {
-		room += int(returnReserveShare * float64(z.sessionRoom))
-	}
-	drawShare := func(total int) int32 { return int32((total + r.drawIndex(outsideCount)) / outsideCount) }
-	if z.returnBudget.Store(drawShare(room)); z.returnBudget.Load() > 0 {
-		z.edgeReturnBudgets = make([]atomic.Int32, len(z.edges))
-		for index := range z.edgeReturnBudgets {
-			z.edgeReturnBudgets[index].Store(drawShare(maxArrivalCount))
-		}
-	}
-}
-
-// takeReturnBudget reports whether another session may return to target, and counts it.
-func (s *snapshot) takeReturnBudget(target *Edge) bool {
-	z := &s.views[target.zone.index]
-	return z.returnBudget.Load() > 0 && z.edgeReturnBudgets[target.index].Add(-1) >= 0 && z.returnBudget.Add(-1) >= 0
 }
 
 // ShouldSteerHere reports whether a player that plays from the other listed edge should return to this one:
 // only this one is in homeZone, and it has room for joins.
 func (r *Router) ShouldSteerHere(homeZone ZoneID, other EdgeID) bool {
 	s, own := r.current.Load(), r.GetOwnLoad()
-	return s.self.ZoneID == homeZone && s.findEdge(other).zone != s.self.zone && own.JoinRoom > 0 && s.views[s.self.zone.index].spareRoom > 0
+	return s.self.ZoneID == homeZone && s.findEdge(other).zone != s.self.zone && own.JoinRoom > 0 && s.getOwnZone().hasSpareRoom
 }

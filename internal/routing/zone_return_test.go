@@ -78,7 +78,8 @@ func TestReturnsAndTheirChecksReachOneEdgeAtALimitedRate(t *testing.T) {
 	n := newTestNetwork(newMeasuredLoad(0), "a", "a", "b", "a", "a")
 	var checkCount, returnCount int
 	for second := range 5 { // The first returns are due in second 3, and the check that they start succeeds in second 4.
-		n.advanceTime(time.Second)
+		n.advanceTime(time.Second - ExchangeInterval)
+		n.advanceTime(ExchangeInterval)
 		for key := range 1000 {
 			isReachable := func(Edge) bool { checkCount++; return second == 4 }
 			if _, exists := n.routers["2"].ReturnHome(newTestSession(key, "0", "2", "a"), Reload{SegmentDuration: time.Second}, isReachable, n.now); exists {
@@ -86,8 +87,8 @@ func TestReturnsAndTheirChecksReachOneEdgeAtALimitedRate(t *testing.T) {
 			}
 		}
 	}
-	if returnCount != 2*maxArrivalCount || checkCount != 3*maxArrivalCount {
-		t.Errorf("expected %d returns for each of two snapshots, got %d returns and %d checks", maxArrivalCount, returnCount, checkCount)
+	if returnCount != 2*12 || checkCount != 3*12 {
+		t.Errorf("expected %d returns in each of two windows, got %d returns and %d checks", 12, returnCount, checkCount)
 	}
 }
 

@@ -1,13 +1,13 @@
-//go:build fleet
-
 package fleet
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/admission"
+	"github.com/segrelay/segrelay/internal/loadtable/loadtabletest"
 	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/session"
 	"github.com/segrelay/segrelay/internal/transport"
@@ -18,8 +18,8 @@ const (
 	// requestTimeout is that of players with default settings.
 	requestTimeout = 10 * time.Second
 	sweepInterval  = 500 * time.Millisecond
-	// maxHandshakeDelay is half of transport.Options.HeaderTimeout.
-	maxHandshakeDelay = 5 * time.Second
+	// arrivalSampleCount and minWatchingShare are those of package eventloop.
+	arrivalSampleCount, minWatchingShare = 16, 0.25
 	// lineRate is the bytes a second of a viewer's line.
 	lineRate = 50e6 / 8
 )
@@ -30,10 +30,11 @@ type edge struct {
 	name      string
 	coreCount float64
 	// speed is the share of the CPU that a fault leaves.
-	speed  float64
-	isDown bool
-	limits admission.Limits
-	random *rand.Rand
+	speed    float64
+	isDown   bool
+	limits   admission.Limits
+	random   *rand.Rand
+	treeNode loadtabletest.Node
 	// now is the loop's clock. It is ahead of the fleet's by the work of the present step.
 	now time.Time
 	// generatorBacklog is the work of a load generator that has found no idle time yet.
@@ -53,10 +54,10 @@ type process struct {
 	sessions   *session.Table
 	router     *routing.Router
 	table      *routing.Table
-	// report and urlReport are set in the step in which the edge sends them.
-	report, urlReport []byte
-	mergedURLs        map[routing.ZoneID][]byte
-	retryAt           time.Time
+	isDraining bool
+	// watchingShare of the latest new connections had a session at their first request.
+	watchingShare float64
+	retryAt       time.Time
 
 	queue    scheduler.Queue
 	deferred scheduler.DeferredQueue
@@ -71,11 +72,19 @@ type process struct {
 func (e *edge) startProcess() {
 	e.isDown, e.now = false, e.fleet.now
 	e.process = process{controller: admission.NewController(e.limits), table: &routing.Table{}, caughtUpAt: e.now}
+	e.usage.WorkerCount, e.usage.StartedWorkerCount = int(math.Ceil(e.coreCount)), int(math.Ceil(e.coreCount))
 	e.sessions, e.router = session.NewTable(e.controller), routing.NewRouter(e.getLoad)
 	e.router.SetSeed(e.random.Uint64())
 	e.table.SetNetwork(e.network)
 	e.router.SetNetwork(e.network, e.name)
 	e.self = e.router.GetSelf()
+	e.tree.Start(&e.treeNode, &e.table.Reports)
+}
+
+func (e *edge) endProcess() {
+	e.isDown = true
+	e.resetConnections()
+	e.tree.Crash(&e.treeNode)
 }
 
 // runStep is excluded from the race detector, which would take most of the time. It changes no other edge.
@@ -95,11 +104,11 @@ func (e *edge) runStep() {
 	if stepStart.Sub(startTime)%admission.TickInterval == 0 {
 		e.tick()
 	}
-	e.exchangeReports()
 	if stepStart.Sub(startTime)%sweepInterval == 0 {
 		e.sweepRequests()
 	}
 	e.wakeWaiters()
+	e.closeOverdueHandshakes()
 	for stepEnd := stepStart.Add(stepDuration); e.now.Before(stepEnd); {
 		for task := e.deferred.Release(&e.queue, e.isOverloaded(), e.now); task != nil; task = e.deferred.Release(&e.queue, e.isOverloaded(), e.now) {
 			e.queueRequest(task.Runner.(*viewer))
@@ -153,7 +162,7 @@ func (e *edge) receiveRequest(v *viewer) {
 		class = scheduler.ClassPlaying
 	}
 	v.stage = stageHandshake
-	e.queue.Push(&v.task, e.queue.PrioritizeHandshake(class, e.now, v.roundTripTime, maxHandshakeDelay))
+	e.queue.Push(&v.task, scheduler.PrioritizeHandshake(class, e.now, v.roundTripTime))
 }
 
 func (e *edge) queueRequest(v *viewer) {
@@ -189,6 +198,9 @@ func (e *edge) runTask(task *scheduler.Task) {
 	switch v.stage {
 	case stageHandshake:
 		e.counters.handshakeCount++
+		if e.watchingShare -= e.watchingShare / arrivalSampleCount; v.kind != requestJoin {
+			e.watchingShare += 1.0 / arrivalSampleCount
+		}
 		e.closeRequest(v)
 		v.addConnection(e)
 		e.sendRequest(v, e, v.kind, e.now.Add(v.roundTripTime/2))
@@ -253,7 +265,7 @@ func (e *edge) finishResponse(v *viewer, startedAt time.Time) {
 	transferTime := time.Duration(float64(v.bodyBytes) / lineRate * float64(time.Second))
 	if v.bodyBytes > 0 {
 		v.session.RecordDelivery(session.Delivery{
-			IsComplete: true, ByteCount: v.bodyBytes, ReadyAt: v.readyAt, StartedAt: startedAt, WrittenAt: e.now, EndedAt: e.now.Add(transferTime + v.roundTripTime),
+			IsComplete: true, ByteCount: e.cohortSize * v.bodyBytes, ReadyAt: v.readyAt, StartedAt: startedAt, WrittenAt: e.now, EndedAt: e.now.Add(transferTime + v.roundTripTime),
 		})
 	}
 	e.receiveAnswer(v, e.now.Add(transferTime+v.roundTripTime/2))
@@ -306,4 +318,11 @@ func (e *edge) resetConnections() {
 
 func (e *edge) measureHandshakeDelay() time.Duration {
 	return max(e.queue.MeasureDelay(scheduler.ClassHandshake, e.now), e.queue.MeasureDelay(scheduler.ClassJoining, e.now))
+}
+
+func (e *edge) closeOverdueHandshakes() {
+	for e.watchingShare < minWatchingShare && e.queue.MeasureDelay(scheduler.ClassHandshake, e.now) > admission.MaxJoinDelay {
+		e.counters.closedHandshakeCount++
+		e.cancelRequest(e.queue.Peek(scheduler.ClassHandshake).Runner.(*viewer), false)
+	}
 }

@@ -1,5 +1,3 @@
-//go:build fleet
-
 package fleet
 
 import (
@@ -11,6 +9,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/admission"
+	"github.com/segrelay/segrelay/internal/loadtable/loadtabletest"
 	"github.com/segrelay/segrelay/internal/routing"
 )
 
@@ -30,7 +29,8 @@ type fleet struct {
 	network *routing.Network
 	edges   []*edge
 	byName  map[string]*edge
-	reports *reportTree
+	tree    loadtabletest.Tree
+	origins []*loadtabletest.Node
 	viewers []*viewer
 	// events holds the scheduled faults, and inFlight the viewers whose request is on its way, both by step.
 	events   map[int][]func()
@@ -56,12 +56,13 @@ func runScenario(s scenario) *result {
 		listed = append(listed, routing.Edge{Name: name, URL: name, Host: name, Zone: formatZone(index % s.zoneCount), HasMeasuredSize: s.maxViewers == 0})
 	}
 	f.network = routing.NewNetwork(listed)
-	f.reports = newReportTree(f.network)
+	regionals := f.startUpperTiers()
 	for index, self := range listed {
 		e := &edge{fleet: f, name: self.Name, coreCount: s.coreCounts[index/s.zoneCount%len(s.coreCounts)], speed: 1}
 		e.random = rand.New(rand.NewPCG(s.seed, uint64(index+1)))
 		e.limits = admission.Limits{MaxViewers: s.maxViewers / s.cohortSize, IsMeasured: true}
 		e.limits.ReserveRatio = routing.ComputeReserveRatio(self, slices.Delete(slices.Clone(listed), index, index+1), false, func(routing.Edge) float64 { return 1 })
+		e.treeNode = loadtabletest.Node{Name: e.name, Ranking: rotate(regionals[index%s.zoneCount], index/s.zoneCount), ExchangeOwnLoad: e.exchangeLoads}
 		e.startProcess()
 		f.edges, f.byName[e.name] = append(f.edges, e), e
 	}
@@ -118,7 +119,7 @@ func (f *fleet) runStep() {
 		})
 	}
 	group.Wait()
-	f.reports.exchange(f)
+	f.tree.Run(f.now.Add(stepDuration).Sub(f.tree.Now))
 	for _, e := range f.edges {
 		for _, v := range e.outbox {
 			dueStep := max(computeStep(v.arrivesAt), step+1)
@@ -141,33 +142,4 @@ func (f *fleet) getNewestMSN(at time.Time) uint64 {
 
 func (f *fleet) getListingTime(msn uint64) time.Time {
 	return startTime.Add(time.Duration(int64(msn)-firstMSN) * f.segmentDuration)
-}
-
-// drawEdges returns a random share of the edges, and at least one.
-func (f *fleet) drawEdges(share float64) (edges []*edge) {
-	for _, index := range f.random.Perm(len(f.edges))[:max(int(share*float64(len(f.edges))+0.5), 1)] {
-		edges = append(edges, f.edges[index])
-	}
-	return edges
-}
-
-// slowDown takes lostShare of the CPU of edges, from the given time for duration.
-func (f *fleet) slowDown(edges []*edge, lostShare float64, from, duration time.Duration) {
-	for _, e := range edges {
-		f.schedule(from, func() { e.speed = 1 - lostShare })
-		f.schedule(from+duration, func() { e.speed = 1 })
-	}
-}
-
-// crash ends the processes of edges within 1 s of the given time. Each starts again, empty, after downTime.
-func (f *fleet) crash(edges []*edge, at, downTime time.Duration) {
-	for _, e := range edges {
-		crashAt := at + time.Duration(f.random.Float64()*float64(time.Second))
-		f.schedule(crashAt, func() {
-			e.isDown = true
-			e.resetConnections()
-			f.schedule(crashAt+f.reportDelay, func() { f.reports.expireEdge(e.name, f.now) })
-		})
-		f.schedule(crashAt+downTime, e.startProcess)
-	}
 }

@@ -1,5 +1,3 @@
-//go:build fleet
-
 package fleet
 
 import (
@@ -15,9 +13,11 @@ import (
 
 const streamName = "final"
 
+// describeMedia returns the demand of a whole cohort.
 func (e *edge) describeMedia(level int, msn uint64) *session.Media {
 	describeDemand := func(level int) admission.Demand {
-		return admission.Demand{ByteRate: e.bitrateScale * referenceLadder[level], RequestRate: 2 / e.segmentDuration.Seconds()}
+		size := float64(e.cohortSize)
+		return admission.Demand{ByteRate: size * e.bitrateScale * referenceLadder[level], RequestRate: size * 2 / e.segmentDuration.Seconds()}
 	}
 	return &session.Media{
 		Rendition: strconv.Itoa(level), MSN: msn, IsVariant: true, Duration: e.segmentDuration, Demand: describeDemand(level), MinDemand: describeDemand(0),
@@ -25,41 +25,44 @@ func (e *edge) describeMedia(level int, msn uint64) *session.Media {
 	}
 }
 
-// recordWork adds the present stage of the request of v, which took elapsed, to the transport's totals.
+// recordWork adds the present stage of the request of v, which took elapsed on all workers, to the transport's totals.
 func (e *edge) recordWork(v *viewer, elapsed time.Duration, hasSession bool) {
-	if e.counters.busyTime += elapsed; hasSession {
-		e.usage.BusyTime += elapsed
+	e.counters.busyTime += elapsed
+	size, workerTime := int64(e.cohortSize), elapsed*time.Duration(e.usage.WorkerCount)
+	if hasSession {
+		e.usage.BusyTime += workerTime
+	} else if v.stage == stageHandshake {
+		e.usage.ConnectionCount, e.usage.ConnectionTime = e.usage.ConnectionCount+size, e.usage.ConnectionTime+workerTime
 	}
 	if v.stage == stageResponse && hasSession {
-		e.usage.RequestCount++
-		e.usage.BytesSent += int64(v.bodyBytes)
-		e.usage.BytesAcknowledged += int64(v.bodyBytes)
+		e.usage.RequestCount += size
+		e.usage.BytesSent += size * int64(v.bodyBytes)
+		e.usage.BytesAcknowledged += size * int64(v.bodyBytes)
 	}
 	if v.stage == stageResponse && v.bodyBytes > 0 {
-		e.usage.BulkBytes += int64(v.bodyBytes)
-		e.usage.BulkTime += elapsed
+		e.usage.BulkBytes, e.usage.BulkTime = e.usage.BulkBytes+size*int64(v.bodyBytes), e.usage.BulkTime+workerTime
 	}
 }
 
 func (e *edge) tick() {
-	e.usage.WorkerCount, e.usage.StartedWorkerCount, e.usage.BacklogAge = 1, 1, max(e.now.Sub(e.caughtUpAt), 0)
-	e.usage.HandshakeDelay = e.measureHandshakeDelay()
+	e.usage.BacklogAge, e.usage.HandshakeDelay = max(e.now.Sub(e.caughtUpAt), 0), e.measureHandshakeDelay()
 	e.sessions.Tick(e.now, e.usage, func(time.Duration) {})
 }
 
+// getLoad counts in cohorts.
 func (e *edge) getLoad() routing.Load {
 	status := e.controller.GetStatus()
-	return routing.Load{
-		Viewers: status.Viewers, JoinRoom: status.JoinRoom, SessionRoom: status.SessionRoom, BusyRange: status.BusyRange,
-		IsHealthy: true, IsSlow: status.IsSlow || status.HasHandshakeQueue,
-	}
+	status.ArrivalRate /= e.cohortSize
+	load := routing.DescribeLoad(status)
+	load.IsHealthy = !e.isDraining
+	return load
 }
 
-func (e *edge) exchangeLoads() {
-	e.table.SetOwnLoad(e.name, e.router.GetOwnLoad(), e.now)
-	e.table.SetOwnReserve(e.name, e.controller.GetReserve(), e.now)
+func (e *edge) exchangeLoads(now time.Time) {
+	e.table.SetOwnLoad(e.name, e.router.GetOwnLoad(), now)
+	e.table.SetOwnReserve(e.name, e.controller.GetReserve(), now)
 	e.router.SetViewerDemand(e.controller.GetViewerDemand())
-	e.router.Update(e.table, routing.Contact{HasLiveMedia: true}, e.now)
+	e.router.Update(e.table, routing.Contact{HasLiveMedia: true}, now)
 }
 
 func (e *edge) handleRequest(v *viewer) {
@@ -79,7 +82,7 @@ func (e *edge) handleRequest(v *viewer) {
 	if schedule := v.session.RequestSegment(media, byteCount, v.roundTripTime, e.now); schedule.RetryDelay > 0 {
 		e.holdRequest(v, e.now.Add(schedule.RetryDelay), false)
 	} else {
-		e.queueSegment(v, byteCount, schedule)
+		e.queueSegment(v, byteCount/e.cohortSize, schedule)
 	}
 }
 
@@ -117,7 +120,7 @@ func (e *edge) reserveRetry() time.Duration {
 	if e.controller.GetStatus().HasHandshakeQueue {
 		delay = max(delay, 10*time.Second)
 	}
-	if e.retryAt = e.now.Add(delay + time.Duration(float64(time.Second)/e.controller.GetRetryRate())); delay < 10*time.Second {
+	if e.retryAt = e.now.Add(delay + time.Duration(float64(time.Second)*float64(e.cohortSize)/e.controller.GetRetryRate())); delay < 10*time.Second {
 		return time.Duration(3+e.random.IntN(7)) * time.Second
 	}
 	return delay
@@ -158,31 +161,21 @@ func (e *edge) servePlaylist(v *viewer) {
 	e.respond(v, answer{})
 }
 
-// redirectSession reports whether it has answered or held the request.
+// redirectSession reports whether it has answered the request.
 func (e *edge) redirectSession(v *viewer, described routing.Session, reload routing.Reload) bool {
-	mustMove := v.session.ShouldMove() && v.session.IsJoining()
-	lacksSeveralSegments := reload.AwaitedMSN != 0 && reload.AwaitedMSN < e.listedMSN
-	isExcess := !mustMove && (v.session.ShouldMove() || e.controller.IsLate() && lacksSeveralSegments) && v.session.IsActive()
-	mayReturn := (described.HomeZone != e.self.ZoneID || v.via != nil) && described.Backup != 0
-	mayRebalance := e.router.ShouldRebalance() && described.Backup != 0 && v.session.IsActive() && !v.session.IsJoining()
-	mayMove := v.waitCount == 0 && (mayReturn || mayRebalance || e.router.HasPlacement(described.Key))
-	if !mustMove && !isExcess && !mayMove {
+	reason := v.session.GetMoveReason()
+	if isDisplaced := v.via != nil || described.HomeZone != e.self.ZoneID; e.isDraining {
+		reason = admission.MoveUnavailable
+	} else if reason == admission.MoveNone && isDisplaced && v.waitCount == 0 {
+		reason = admission.MoveDisplaced
+	}
+	if reason == admission.MoveNone && (v.waitCount > 0 || !e.router.HasPlacement(described.Key)) {
 		return false
 	}
-	if delay := e.router.GetMoveDelay(e.now); isExcess && delay > 0 {
-		e.holdRequest(v, e.now.Add(delay), false)
-		return true
-	}
 	hop, exists := e.router.FindForward(described, reload, e.now)
-	if !exists && mustMove {
-		hop, exists = e.router.Forward(described, v.session.IsActive(), e.now)
-	} else if !exists && isExcess {
-		hop, exists = e.router.MoveExcess(described, true, e.now)
-	} else if !exists && mayReturn {
-		hop, exists = e.router.ReturnHome(described, reload, func(routing.Edge) bool { return true }, e.now)
-	}
-	if !exists && mayRebalance {
-		hop, exists = e.router.Rebalance(described, reload, e.now)
+	if !exists {
+		move := routing.Move{Reason: reason, IsPlaying: v.session.IsActive(), Reload: reload, IsReachable: func(routing.Edge) bool { return true }}
+		hop, exists = e.router.Move(described, move, e.now)
 	}
 	if exists {
 		e.moveSession(v, hop)
@@ -222,7 +215,7 @@ func (e *edge) moveSession(v *viewer, hop routing.Hop) {
 }
 
 func (e *edge) approveAbort(v *viewer) bool {
-	if !v.session.ShouldAbort(v.readyAt, v.schedule.DueAt, e.now) || e.router.GetMoveDelay(e.now) > 0 {
+	if !v.session.ShouldAbort(v.readyAt, v.schedule.DueAt, e.now) {
 		return false
 	}
 	for _, id := range []routing.EdgeID{v.described.Primary, v.described.Backup} {

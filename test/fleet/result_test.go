@@ -1,5 +1,3 @@
-//go:build fleet
-
 package fleet
 
 import (
@@ -11,9 +9,13 @@ import (
 
 // counters holds events. Each stands for a cohort.
 type counters struct {
-	stallCount, moveCount, stepDownCount, handshakeCount                         int
+	stallCount, moveCount, stepDownCount, handshakeCount, closedHandshakeCount   int
 	refusedJoinCount, refusedSessionCount, timeoutCount, abortCount, rejoinCount int
-	stallTime, longestStall, busyTime                                            time.Duration
+	// bystanderStallCount omits the viewers who have lost a connection.
+	bystanderStallCount int
+	stallTime, busyTime time.Duration
+	// longestGap is the longest time between two segments in a stall. longestFailoverGap omits the viewers who have lost both edges.
+	longestGap, longestFailoverGap time.Duration
 	// delays run from the listing of a segment on the edges to its last byte. startupTimes include any refusals.
 	delays, startupTimes []time.Duration
 }
@@ -22,8 +24,10 @@ func (c *counters) add(other *counters) {
 	c.stallCount, c.moveCount, c.stepDownCount = c.stallCount+other.stallCount, c.moveCount+other.moveCount, c.stepDownCount+other.stepDownCount
 	c.handshakeCount, c.refusedJoinCount = c.handshakeCount+other.handshakeCount, c.refusedJoinCount+other.refusedJoinCount
 	c.refusedSessionCount, c.timeoutCount = c.refusedSessionCount+other.refusedSessionCount, c.timeoutCount+other.timeoutCount
+	c.closedHandshakeCount, c.bystanderStallCount = c.closedHandshakeCount+other.closedHandshakeCount, c.bystanderStallCount+other.bystanderStallCount
 	c.abortCount, c.rejoinCount = c.abortCount+other.abortCount, c.rejoinCount+other.rejoinCount
-	c.stallTime, c.longestStall, c.busyTime = c.stallTime+other.stallTime, max(c.longestStall, other.longestStall), c.busyTime+other.busyTime
+	c.stallTime, c.longestGap, c.busyTime = c.stallTime+other.stallTime, max(c.longestGap, other.longestGap), c.busyTime+other.busyTime
+	c.longestFailoverGap = max(c.longestFailoverGap, other.longestFailoverGap)
 	c.delays, c.startupTimes = append(c.delays, other.delays...), append(c.startupTimes, other.startupTimes...)
 }
 
@@ -38,8 +42,8 @@ func computeP99(values []time.Duration) time.Duration {
 type second struct {
 	counters
 	playingCount, stalledCount, waitingCount, lateEdgeCount int
-	// edgeViewerCounts and edgeMoveCounts have the order of fleet.edges.
-	edgeViewerCounts, edgeMoveCounts []int
+	// edgeViewerCounts has the order of fleet.edges.
+	edgeViewerCounts []int
 }
 
 type result struct {
@@ -57,7 +61,7 @@ func (r *result) recordSecond(f *fleet) {
 			s.lateEdgeCount++
 		}
 		s.add(&e.counters)
-		s.edgeViewerCounts, s.edgeMoveCounts = append(s.edgeViewerCounts, status.Viewers), append(s.edgeMoveCounts, e.counters.moveCount)
+		s.edgeViewerCounts = append(s.edgeViewerCounts, status.Viewers)
 		e.counters = counters{}
 	}
 	for _, v := range f.viewers {
@@ -83,6 +87,23 @@ func (r *result) sum(from time.Duration) second {
 	return total
 }
 
+// listViewerCounts returns the cohorts of one edge in each second from the given time.
+func (r *result) listViewerCounts(edgeIndex int, from time.Duration) (counts []int) {
+	for _, s := range r.seconds[from/time.Second:] {
+		counts = append(counts, s.edgeViewerCounts[edgeIndex])
+	}
+	return counts
+}
+
+// checkRecovery returns an error unless, from the given time, nobody stalls and no edge is late. The delays must be
+// those of edges whose reserves are full: 0.9 segment durations and the round trips.
+func (r *result) checkRecovery(from time.Duration) error {
+	if total := r.sum(from); total.stallCount+total.lateEdgeCount+total.refusedSessionCount > 0 || computeP99(total.delays) > r.segmentDuration*5/4 {
+		return fmt.Errorf("from %v: %s", from, r.formatSecond(total))
+	}
+	return nil
+}
+
 // computeUsedShare returns the share of the fleet's capacity that the playing viewers of s would need at their first renditions.
 func (r *result) computeUsedShare(s second) float64 {
 	return float64(s.playingCount*r.cohortSize) / r.computeCapacity()
@@ -90,10 +111,10 @@ func (r *result) computeUsedShare(s second) float64 {
 
 func (r *result) formatSecond(s second) string {
 	size := r.cohortSize
-	return fmt.Sprintf("%d play (%.0f%% of capacity), %d are stalled, %d wait; %d stalls of %.0f s, longest %.1f s; p99 delay %v, startup %v; "+
-		"%d moves, %d step-downs, %d handshakes; refused %d joins, %d sessions; %d timeouts, %d aborts, %d rejoins; %d late edges",
+	return fmt.Sprintf("%d play (%.0f%% of capacity), %d are stalled, %d wait; %d stalls of %.0f s, longest gap %.1f s; p99 delay %v, startup %v; "+
+		"%d moves, %d step-downs, %d handshakes, %d closed; refused %d joins, %d sessions; %d timeouts, %d aborts, %d rejoins; %d late edges",
 		size*s.playingCount, 100*r.computeUsedShare(s), size*s.stalledCount, size*s.waitingCount, size*s.stallCount, float64(size)*s.stallTime.Seconds(),
-		s.longestStall.Seconds(), computeP99(s.delays), computeP99(s.startupTimes), size*s.moveCount, size*s.stepDownCount, size*s.handshakeCount,
+		s.longestGap.Seconds(), computeP99(s.delays), computeP99(s.startupTimes), size*s.moveCount, size*s.stepDownCount, size*s.handshakeCount, size*s.closedHandshakeCount,
 		size*s.refusedJoinCount, size*s.refusedSessionCount, size*s.timeoutCount, size*s.abortCount, size*s.rejoinCount, s.lateEdgeCount)
 }
 

@@ -1,5 +1,3 @@
-//go:build fleet
-
 package fleet
 
 import (
@@ -34,8 +32,8 @@ type scenario struct {
 	generatorCostRatio float64
 	// maxViewers is each edge's configured limit, or 0.
 	maxViewers int
-	// reportDelay is the time that a load report needs in each direction between an edge and the origins.
-	reportDelay time.Duration
+	// linkDelay is the time that a load report needs from one tier to the next.
+	linkDelay time.Duration
 
 	// One simulated viewer stands for cohortSize real ones, and costs that many times as much.
 	viewerCount, cohortSize int
@@ -55,7 +53,7 @@ type scenario struct {
 func newScenario(zoneCount, edgesPerZone, viewerCount int) scenario {
 	return scenario{
 		seed: *seedFlag, zoneCount: zoneCount, edgesPerZone: edgesPerZone, coreCounts: []float64{4}, costs: measuredCosts,
-		reportDelay: 125 * time.Millisecond, viewerCount: viewerCount, cohortSize: 40, joinRate: float64(viewerCount) / 20,
+		linkDelay: 20 * time.Millisecond, viewerCount: viewerCount, cohortSize: 40, joinRate: float64(viewerCount) / 20,
 		bitrateScale: 0.1, segmentDuration: time.Second, duration: time.Minute,
 	}
 }

@@ -1,5 +1,3 @@
-//go:build fleet
-
 package fleet
 
 import (
@@ -15,7 +13,7 @@ const (
 	holdBackCount, windowLength = 3, 30
 	// idleTimeout closes a connection that the player does not use.
 	idleTimeout = 30 * time.Second
-	// retryDelay precedes a player's next attempt after both of its edges have failed.
+	// retryDelay precedes a new join after a closed connection, or after both of the player's edges have failed.
 	retryDelay = time.Second
 )
 
@@ -82,6 +80,9 @@ type viewer struct {
 	nextMSN, listedMSN uint64
 	// Playback began at startedAt, and the buffer lasts until bufferEnd. Both are zero before the first segment.
 	joinedAt, startedAt, bufferEnd time.Time
+	// segmentAt is the arrival of the latest segment. hasLostConnection is true once a request has met a crash or a reset.
+	segmentAt                           time.Time
+	hasLostConnection, hasLostBothEdges bool
 
 	request
 }
@@ -149,6 +150,16 @@ func (e *edge) startJoin(v *viewer, at time.Time) {
 	e.sendRequest(v, e.edges[e.random.IntN(len(e.edges))], requestJoin, at)
 }
 
+// retryJoin follows a join that has failed at the given time. A viewer who has a session tries its edges again instead.
+func (e *edge) retryJoin(v *viewer, at time.Time, delay time.Duration) {
+	if v.token == "" {
+		e.startJoin(v, at.Add(delay))
+		return
+	}
+	v.failureCount, v.lastEdge, v.listedMSN = 1, nil, 0
+	e.requestNext(v, at)
+}
+
 // requestNext continues playback at the given time.
 func (e *edge) requestNext(v *viewer, at time.Time) {
 	switch {
@@ -178,7 +189,7 @@ func (e *edge) receiveAnswer(v *viewer, at time.Time) {
 		e.sendRequest(v, e, requestPlaylist, at)
 	case answer.status == statusRefused && v.kind == requestJoin:
 		e.counters.refusedJoinCount++
-		e.startJoin(v, at.Add(answer.retryAfter))
+		e.retryJoin(v, at, answer.retryAfter)
 	case answer.status == statusRefused:
 		e.counters.refusedSessionCount++
 		e.failRequest(v, false)
@@ -201,15 +212,19 @@ func (e *edge) receiveSegment(v *viewer, at time.Time) {
 		v.startedAt, v.bufferEnd = at, at
 		e.counters.startupTimes = append(e.counters.startupTimes, at.Sub(v.joinedAt))
 	} else if at.After(v.bufferEnd) {
-		e.counters.stallCount++
+		if e.counters.stallCount++; !v.hasLostConnection {
+			e.counters.bystanderStallCount++
+		}
 		e.counters.stallTime += at.Sub(v.bufferEnd)
-		e.counters.longestStall = max(e.counters.longestStall, at.Sub(v.bufferEnd))
-		v.bufferEnd = at
+		e.counters.longestGap = max(e.counters.longestGap, at.Sub(v.segmentAt))
+		if v.bufferEnd = at; !v.hasLostBothEdges {
+			e.counters.longestFailoverGap = max(e.counters.longestFailoverGap, at.Sub(v.segmentAt))
+		}
 	}
 	if listedAt := e.getListingTime(v.nextMSN); listedAt.After(v.startedAt) {
 		e.counters.delays = append(e.counters.delays, at.Sub(listedAt))
 	}
-	v.bufferEnd, v.nextMSN, v.failureCount = v.bufferEnd.Add(e.segmentDuration), v.nextMSN+1, 0
+	v.bufferEnd, v.segmentAt, v.nextMSN, v.failureCount = v.bufferEnd.Add(e.segmentDuration), at, v.nextMSN+1, 0
 }
 
 // failRequest ends the request of v without an answer. After the reset of an open connection, the player repeats the request on a
@@ -219,15 +234,19 @@ func (e *edge) failRequest(v *viewer, isReset bool) {
 	if e.now.Before(e.fleet.now) {
 		at = e.fleet.now
 	}
-	if isReset {
+	if v.hasLostConnection = v.hasLostConnection || isReset || e.isDown; isReset {
 		e.sendRequest(v, e, v.kind, at)
 		return
 	}
-	if v.failureCount++; v.kind == requestJoin {
+	if v.kind == requestJoin && v.via == nil && e.isDown { // The client tries the next address of the shared name.
 		e.startJoin(v, at)
+		return
+	} else if v.failureCount++; v.kind == requestJoin {
+		e.retryJoin(v, at, retryDelay)
 		return
 	} else if v.failureCount > 2 {
 		e.counters.rejoinCount++
+		v.hasLostBothEdges = true
 		e.startJoin(v, at.Add(retryDelay))
 		return
 	}

@@ -49,11 +49,8 @@ func (s *Stage) shouldYieldToOtherEdges() bool {
 
 // GetLoad returns this node's present load.
 func (s *Stage) GetLoad() routing.Load {
-	status := s.Capacity.GetStatus()
-	load := routing.Load{
-		Viewers: status.Viewers, JoinRoom: status.JoinRoom, SessionRoom: status.SessionRoom, BusyRange: status.BusyRange,
-		IsHealthy: s.findUnhealthyReason() == 0, IsSlow: status.IsSlow || status.HasHandshakeQueue,
-	}
+	load := routing.DescribeLoad(s.Capacity.GetStatus())
+	load.IsHealthy = s.findUnhealthyReason() == 0
 	if s.Catalog.Source.GetLiveStatus().HasLaggingStream {
 		load.SessionRoom = 0 // Edges behind one slow link would otherwise forward their sessions to each other.
 	}

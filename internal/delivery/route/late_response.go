@@ -11,7 +11,7 @@ import (
 // ApproveAbort reports whether to abort a late response to waiting. No redirect reaches a viewer who waits for a listed segment, and an edge that
 // has lost most of its capacity needs many seconds for those. It then fails for that viewer, as after a crash, and releases the session.
 func (s *Stage) ApproveAbort(waiting *session.Session, readyAt, dueAt, now time.Time) bool {
-	if !waiting.ShouldAbort(readyAt, dueAt, now) || s.Router.GetMoveDelay(now) > 0 {
+	if !waiting.ShouldAbort(readyAt, dueAt, now) {
 		return false
 	}
 	claims := sessiontoken.ReadClaims(waiting.Token())

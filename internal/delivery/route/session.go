@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/segrelay/segrelay/internal/admission"
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/delivery/inbound"
 	"github.com/segrelay/segrelay/internal/delivery/player"
@@ -34,45 +35,45 @@ func (s *Stage) describeReload(request *transport.Request, t *inbound.Target, no
 	return reload
 }
 
+// findMoveReason returns why the session of request should continue on another edge.
+func (s *Stage) findMoveReason(request *transport.Request, t *inbound.Target) admission.MoveReason {
+	wasForwarded := strings.Contains(request.Query, inbound.ViaParameter)
+	if s.Catalog.Source.StreamState(t.Stream) == cache.StateIsolated {
+		// The reports have no state for each stream, so another edge may have forwarded the session although this one cannot serve it.
+		if wasForwarded && s.findUnhealthyReason() == 0 {
+			return admission.MoveMisdirected
+		} else if player.IsSingleVariant(player.IdentifyRecipient(request)) { // A 503 would end this player.
+			return admission.MoveUnavailable
+		}
+	}
+	if s.IsDraining() || s.Catalog.IsLaggingFor(t) {
+		return admission.MoveUnavailable
+	} else if reason := t.Session.GetMoveReason(); reason != admission.MoveNone {
+		return reason
+	}
+	// A player without a backup would depend on two edges after a return, so it stays.
+	claims := sessiontoken.ReadClaims(t.Token)
+	if isDisplaced := wasForwarded || claims.Zone != s.Router.GetSelf().ZoneID; isDisplaced && claims.Backup != 0 && request.WaitCount == 0 {
+		return admission.MoveDisplaced
+	}
+	return admission.MoveNone
+}
+
 // RedirectSession returns a redirect to the same media playlist on another edge, or false if the viewer
 // stays. The segments move with the playlist. They are never redirected: this node has listed them.
 func (s *Stage) RedirectSession(request *transport.Request, t *inbound.Target, now time.Time) (transport.Result, bool) {
-	settings, claims := s.settings.Load(), sessiontoken.ReadClaims(t.Token)
-	isIsolated := s.Catalog.Source.StreamState(t.Stream) == cache.StateIsolated
-	// The reports have no state for each stream, so another edge may have forwarded the session although this one cannot serve it.
-	isMisdirected := strings.Contains(request.Query, inbound.ViaParameter) && isIsolated && s.findUnhealthyReason() == 0
-	wouldEndAt503 := isIsolated && player.IsSingleVariant(player.IdentifyRecipient(request))
-	mustMove := s.IsDraining() || s.Catalog.IsLaggingFor(t) || isMisdirected || wouldEndAt503 || t.Session.ShouldMove() && t.Session.IsJoining()
-	isExcess := !mustMove && t.Session.ShouldMove() && t.Session.IsActive()
-	// A player without a backup would depend on two edges after a return, so it stays.
-	isDisplaced := claims.Zone != s.Router.GetSelf().ZoneID || strings.Contains(request.Query, inbound.ViaParameter)
-	mayReturn := isDisplaced && claims.Backup != 0
-	// A viewer of parts has too little buffer for an optional handshake.
-	mayRebalance := s.Router.ShouldRebalance() && claims.Backup != 0 && t.Session.IsActive() && !t.Session.IsJoining() && !t.Session.UsesParts()
-	mayMove := request.WaitCount == 0 && (mayReturn || mayRebalance || s.Router.HasPlacement(sessiontoken.ComputeKey(t.Token)))
-	if !settings.HasBackupVariants || !mustMove && !isExcess && !mayMove {
+	reason := s.findMoveReason(request, t)
+	isKnown := request.WaitCount == 0 && s.Router.HasPlacement(sessiontoken.ComputeKey(t.Token))
+	if !s.settings.Load().HasBackupVariants || reason == admission.MoveNone && !isKnown {
 		return transport.Result{}, false
-	}
-	if delay := s.Router.GetMoveDelay(now); isExcess && delay > 0 {
-		return transport.Result{Deadline: now.Add(delay)}, true
 	}
 	session, reload := describeSession(request, t), s.describeReload(request, t, now)
 	hop, exists := s.Router.FindForward(session, reload, now)
 	if !exists && !s.Authorizer.CanMoveSession(t.Stream, t.Token, now) {
 		return transport.Result{}, false
-	}
-	if !exists && mustMove {
-		hop, exists = s.Router.Forward(session, t.Session.IsActive(), now)
-	} else if !exists && isExcess {
-		hop, exists = s.Router.MoveExcess(session, true, now)
-	} else if !exists && mayReturn {
-		hop, exists = s.Router.ReturnHome(session, reload, func(edge routing.Edge) bool { return s.Prober.ExtendProbe(edge.URL, 2*reload.SegmentDuration).IsUp }, now)
-	}
-	if !exists && isMisdirected {
-		hop, exists = s.Router.ReturnToSender(session)
-	}
-	if !exists && mayRebalance {
-		hop, exists = s.Router.Rebalance(session, reload, now)
+	} else if !exists {
+		isReachable := func(edge routing.Edge) bool { return s.Prober.ExtendProbe(edge.URL, 2*reload.SegmentDuration).IsUp }
+		hop, exists = s.Router.Move(session, routing.Move{Reason: reason, IsPlaying: t.Session.IsActive(), Reload: reload, IsReachable: isReachable}, now)
 	}
 	if !exists && s.IsDraining() {
 		return s.drainWithoutRoom(request, t, reload.SegmentDuration, now)
@@ -81,7 +82,7 @@ func (s *Stage) RedirectSession(request *transport.Request, t *inbound.Target, n
 	}
 	redirect := s.moveSession(request, t, hop, now)
 	if s.IsDraining() {
-		redirect = s.adaptDrainRedirect(request, redirect, claims.Backup != 0, reload.SegmentDuration, now)
+		redirect = s.adaptDrainRedirect(request, redirect, session.Backup != 0, reload.SegmentDuration, now)
 	}
 	return reply.Respond(redirect), true
 }

@@ -19,9 +19,8 @@ Twelve ffmpeg and two mpv players had reserved 46 Mbit/s on a lone edge, whose l
 
 ## One slow machine in a small network
 
-Three slow edges among eight waited 1.6 s before they moved anybody, because they took that for a slowdown of all edges. They now move sessions at once if they share one machine.
-`TestSlowMachineOfASmallNetworkMovesSessionsAtOnce` in `internal/routing` used to give its three edges three machines, which its name contradicts. It now checks both cases.
-With three machines it is still an expected failure. Those are three failures, and waiting for them prevented [needless moves](../../design/capacity/slow-edge.md#options-that-lost).
+Three slow edges among eight waited 1.6 s before they moved anybody, because they took that for a slowdown of all edges. That wait is gone: [arrival rates](../../design/capacity/arrival-rates.md)
+bound the needless moves instead. `TestSlowMachinesOfASmallNetworkMoveSessionsAtOnce` in `internal/routing` covers it.
 
 ## Open: the burst that was promised
 

@@ -32,8 +32,6 @@ type Controller struct {
 	reserved   reservations
 	// receipts holds only the responses that have arrived, so the path is at least as fast as its peak rate.
 	receipts byteLog
-	// unconfirmedRate is the sum of the arguments of AddUnconfirmedRate.
-	unconfirmedRate atomic.Int64
 	// hasLowestOverLimit is true from when AdmitLowest exceeds the configured rate until MustStepDown finds it kept.
 	hasLowestOverLimit atomic.Bool
 	// Only Tick uses estimator.
@@ -44,7 +42,7 @@ type Controller struct {
 type snapshot struct {
 	Measurements
 	decision                    Decision
-	evidence                    evidence
+	proxy                       proxyMeter
 	isOverbooked, isConstrained bool
 }
 

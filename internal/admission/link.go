@@ -2,6 +2,7 @@ package admission
 
 import (
 	"cmp"
+	"math"
 	"time"
 )
 
@@ -12,14 +13,33 @@ const (
 	minGain, maxGain                    = 0.6, 2
 	// provisionalDivisor reduces the weight of the first sample.
 	provisionalDivisor = 100
+	// A backlog measures the link anew once it has lasted lateBacklogAge, over about backlogAveragingTime.
+	lateBacklogAge, backlogAveragingTime = 700 * time.Millisecond, time.Second
 )
+
+// rateAverage is the bytes per second of busy time, with exponential weights.
+type rateAverage struct{ byteCount, busySeconds float64 }
+
+func (a *rateAverage) addSample(byteCount float64, busyTime, elapsed, averagingTime time.Duration) {
+	weight := math.Exp(-elapsed.Seconds() / averagingTime.Seconds())
+	a.byteCount, a.busySeconds = weight*a.byteCount+byteCount, weight*a.busySeconds+busyTime.Seconds()
+}
+
+// getRate returns infinity before the first sample.
+func (a *rateAverage) getRate() float64 {
+	if a.busySeconds == 0 {
+		return math.Inf(1)
+	}
+	return max(a.byteCount/a.busySeconds, 1)
+}
 
 // linkMeter measures the path that all viewers share, and keeps its queue in the transport, which serves it by deadline.
 // In the network it would overflow, and the connections that lose packets would stop for seconds.
 type linkMeter struct {
-	resourceMeter
 	queueDetector
-	proxy proxyLimit
+	// usual covers all time in which the link was full, and inBacklog only the latest backlogAge without a break.
+	usual, inBacklog rateAverage
+	backlogAge       time.Duration
 	// wasFull is true if the previous tick ended with a queue in the network or in the transport.
 	wasFull bool
 	// fullRate is the capacity as of the latest such tick, or 0.
@@ -35,13 +55,12 @@ type linkMeter struct {
 }
 
 // addSample takes the increase of the transport's totals during a tick of length elapsed.
-func (m *linkMeter) addSample(increase Usage, audience Audience, reserved Load, elapsed time.Duration) {
+func (m *linkMeter) addSample(increase Usage, reserved Load, elapsed time.Duration) {
 	hasQueue := m.detectQueue(increase, m.usual.getRate(), reserved.Count, elapsed)
 	hasWaiters := increase.HasLinkWaiters && m.gain > 0 // A wait for computeSurgeRate measures nothing.
-	isFull := hasQueue || hasWaiters || audience.IsSlowed
+	isFull := hasQueue || hasWaiters
 	byteCount, expectedCount := float64(increase.BytesAcknowledged), m.usual.getRate()*elapsed.Seconds()
 	isNearlyFull := byteCount > switchShare*expectedCount
-	m.proxy.recordAudience(byteCount, audience, reserved.Count, elapsed)
 	// After a sudden loss of capacity, TCP waits for its timeouts. The queue is then empty, and the sockets fill up.
 	if m.shortfallDuration += elapsed; !isFull || byteCount > expectedCount/2 {
 		m.shortfallDuration = 0
@@ -52,23 +71,18 @@ func (m *linkMeter) addSample(increase Usage, audience Audience, reserved Load, 
 	// A late sample moves its bytes into the next tick.
 	sustainedCount := min(byteCount, (byteCount+m.previousRate*elapsed.Seconds())/2)
 	switch {
-	case isFull && m.wasFull && !hasQueue && !hasWaiters:
-		m.proxy.extendBacklog(&m.resourceMeter, audience.ReceivedShare*reserved.Watching.ByteRate, elapsed)
 	case isFull && m.wasFull:
 		sampleCount := byteCount
 		if !hasQueue && m.shortfallDuration < lateBacklogAge/2 && m.usual.busySeconds > 0 { // Only the send rate has held the link back.
 			sampleCount = max(min(byteCount, float64(increase.BytesSent)), expectedCount)
 		}
 		m.usual.addSample(sampleCount, elapsed, elapsed, averagingTime)
-		m.extendBacklog(sampleCount, elapsed, elapsed)
-		m.proxy.isInferred = false
+		m.inBacklog.addSample(sampleCount, elapsed, elapsed, backlogAveragingTime)
+		m.backlogAge += elapsed
 	case hasQueue && m.usual.busySeconds == 0 && reserved.isSurging():
 		// The traffic of a surge is no short burst, and the joins of one more tick could overfill the link.
 		// The queue may have formed late in the tick, so any later sample outweighs this one.
 		m.usual.addSample(byteCount/provisionalDivisor, elapsed/provisionalDivisor, elapsed, averagingTime)
-	case m.proxy.isInferred && !audience.IsDistant && !hasQueue:
-		m.proxy.raiseCapacity(&m.resourceMeter, audience, reserved.Watching.ByteRate, elapsed)
-		m.endBacklog()
 	case m.gain == 0 && !hasQueue && sustainedCount > switchShare*expectedCount: // A link that is so full would have a queue.
 		// The old measurement ages between bursts too. It may be that of a partition.
 		m.usual.addSample(sustainedCount/switchShare, elapsed, m.unmeasuredDuration, averagingTime)
@@ -83,10 +97,25 @@ func (m *linkMeter) addSample(increase Usage, audience Audience, reserved Load, 
 	m.updateGain(hasQueue, hasWaiters || isNearlyFull)
 }
 
+func (m *linkMeter) endBacklog() { m.inBacklog, m.backlogAge = rateAverage{}, 0 }
+
+// measureLag returns how far the link has left viewers who need demandRate behind. The rate in such a backlog becomes the capacity.
+func (m *linkMeter) measureLag(demandRate float64) (lag time.Duration) {
+	// A node can admit more than its link carries before it has measured the link. That is no interruption, so it acts at once.
+	if m.gain > 0 && m.backlogAge > 2*TickInterval && demandRate > m.usual.getRate() {
+		lag = stepDownLag
+	}
+	backlogLag := time.Duration(float64(m.backlogAge) * max(1-sustainableShare*m.inBacklog.getRate()/max(demandRate, 1), 0))
+	if m.backlogAge >= lateBacklogAge && backlogLag >= slowLag {
+		m.usual, lag = m.inBacklog, max(lag, backlogLag, lateLag)
+	}
+	return lag
+}
+
 // discardRefutedCapacity forgets the capacity if the viewers have received twice as much, provenRate, without a queue.
 func (m *linkMeter) discardRefutedCapacity(provenRate float64) {
 	if !m.wasFull && m.gain == 0 && m.fullRate > 0 && provenRate > 2*m.fullRate {
-		m.resourceMeter, m.fullRate, m.proxy.isInferred, m.proxy.holdDuration = resourceMeter{}, 0, false, 0
+		m.usual, m.fullRate = rateAverage{}, 0
 	}
 }
 

@@ -32,7 +32,7 @@ func (l *shapedLink) runTick(flowCount int64) (deliveredBytes float64) {
 	l.meter.addSample(Usage{
 		BytesSent: int64(sentBytes), BytesAcknowledged: byteCount, DistantBytes: byteCount, DistantByteSquares: byteCount * byteCount / flowCount,
 		PathSamples: flowCount, StartedWorkerCount: 1, HasLinkWaiters: l.meter.getSendRate() > 0,
-	}, Audience{IsPlaying: true, IsDistant: true}, Load{Count: 200}, TickInterval)
+	}, Load{Count: 200}, TickInterval)
 	return deliveredBytes
 }
 
@@ -70,7 +70,7 @@ func TestLateSampleRaisesNoCapacity(t *testing.T) {
 	meter.usual.addSample(byteCount/provisionalDivisor, TickInterval/provisionalDivisor, TickInterval, averagingTime)
 	expected := meter.usual.getRate()
 	for _, acknowledgedCount := range []int64{0, 3 * byteCount / 2} {
-		meter.addSample(Usage{BytesAcknowledged: acknowledgedCount}, Audience{}, Load{}, TickInterval)
+		meter.addSample(Usage{BytesAcknowledged: acknowledgedCount}, Load{}, TickInterval)
 	}
 	if actual := meter.usual.getRate(); actual != expected {
 		t.Errorf("expected a capacity of %.0f, got %.0f", expected, actual)
@@ -78,13 +78,13 @@ func TestLateSampleRaisesNoCapacity(t *testing.T) {
 }
 
 func TestPacingOfASurgeEndsUnderAStillPicture(t *testing.T) {
-	var meter linkMeter
+	var meter proxyMeter
 	limits, reserved := &Limits{MaxBitsPerSecond: 8e8}, Load{Count: 100, Watching: Demand{ByteRate: 5e7}}
 	for _, isPaced := range []bool{true, false} {
 		for range 4 * time.Second / TickInterval {
-			meter.addSample(Usage{BytesAcknowledged: 1000}, Audience{IsPlaying: true}, reserved, TickInterval)
+			meter.addSample(&byteLog{}, Audience{IsPlaying: true}, reserved, TickInterval, time.Unix(1e9, 0))
 		}
-		if rate := meter.proxy.computeSurgeRate(limits, Audience{}, reserved); (rate > 0) != isPaced {
+		if rate := meter.computeSurgeRate(limits, reserved); (rate > 0) != isPaced {
 			t.Errorf("expected pacing to be %t, got %d bytes a second", isPaced, rate)
 		}
 	}
@@ -99,7 +99,7 @@ func TestCapacityRecoversFromAPartitionWithShortBursts(t *testing.T) {
 		if index*TickInterval%time.Second == 0 {
 			increase.BytesAcknowledged = int64(2 * burstRate * TickInterval.Seconds())
 		}
-		meter.addSample(increase, Audience{}, Load{}, TickInterval)
+		meter.addSample(increase, Load{}, TickInterval)
 	}
 	if actual := meter.usual.getRate(); actual < burstRate {
 		t.Errorf("expected a capacity of at least %.0f after 20 s, got %.0f", burstRate, actual)

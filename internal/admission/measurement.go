@@ -11,6 +11,8 @@ const (
 	TickInterval = time.Second / 16
 	// maxTickInterval is the time between two ticks above which the node has failed, and has not merely been slow.
 	maxTickInterval = 2 * time.Second
+	// averagingTime is that of the costs and the link's rate.
+	averagingTime = 4 * time.Second
 )
 
 // Usage holds the transport's measurements.
@@ -61,15 +63,7 @@ type Audience struct {
 	IsPlaying bool
 	// IsDistant is true if most of the demand is outside the node's own network.
 	IsDistant bool
-	// IsFallingBehind is true if much of the demand receives less than it plays, and IsSlowed if the lines that have been
-	// faster are now as slow. Together they show a shared bottleneck which TCP does not see, such as one behind a proxy.
-	IsFallingBehind, IsSlowed bool
-	Downloads                 Downloads
-	// UntimedShare of the demand is nearby, keeps up, and does not show when its downloads end. Burst is nil unless a probe of it has just ended.
-	UntimedShare float64
-	Burst        *Burst
-	// ReceivedShare is the ratio of the rate that the viewers receive to the reserved one.
-	ReceivedShare float64
+	Downloads Downloads
 	// SlowReaderShare of the demand is in downloads that have outlasted their media.
 	SlowReaderShare float64
 	// RedirectRate is the requests a second of sessions that have moved. Most players request the original URL again after a redirect.
@@ -78,9 +72,9 @@ type Audience struct {
 
 // estimator is the state of the measurements.
 type estimator struct {
-	cpu      cpuMeter
-	link     linkMeter
-	evidence evidence
+	cpu   cpuMeter
+	link  linkMeter
+	proxy proxyMeter
 	// usage is that of the tick at tickedAt.
 	usage    Usage
 	tickedAt time.Time
@@ -88,41 +82,39 @@ type estimator struct {
 	laggedAt time.Time
 }
 
-// addUsage passes the increase of usage to both meters, and returns the time since the previous tick.
-func (e *estimator) addUsage(now time.Time, usage Usage, audience Audience, reserved Load) (elapsed time.Duration) {
+// addUsage passes the increase of usage to the meters, and returns the time since the previous tick.
+func (e *estimator) addUsage(now time.Time, usage Usage, audience Audience, reserved Load, receipts *byteLog) (elapsed time.Duration) {
 	increase, elapsed := usage.subtractTotals(e.usage), now.Sub(e.tickedAt)
+	if audience.IsDistant && elapsed < maxReceiptAge {
+		receipts.addBytes(increase.BytesAcknowledged, e.tickedAt)
+	}
 	e.usage, e.tickedAt = usage, now
 	// A worker may report a pause of the process one tick after it.
 	if elapsed <= 0 || max(elapsed, increase.BusyTime/time.Duration(max(usage.StartedWorkerCount, 1))) > maxTickInterval {
-		e.cpu.lag = 0
+		e.cpu.lag, elapsed = 0, 0
 		e.link.endBacklog()
-		return 0
+	} else {
+		e.cpu.addSample(increase, audience, reserved.Watching, elapsed)
+		e.link.addSample(increase, reserved, elapsed)
 	}
-	e.cpu.addSample(increase, audience, reserved.Watching, elapsed)
-	audience.IsSlowed = audience.IsFallingBehind && e.cpu.lag == 0 && usage.BacklogAge < elapsed && (audience.IsSlowed || reserved.Watching.ByteRate > e.link.usual.getRate())
-	e.link.addSample(increase, audience, reserved, elapsed)
+	if e.cpu.lag > 0 || e.link.backlogAge > 0 {
+		audience.Downloads.ReceivedShare = 0 // The other meters explain it, and measure it better.
+	}
+	e.proxy.addSample(receipts, audience, reserved, elapsed, now)
 	return elapsed
 }
 
-// discardOutdatedRates lets the newer of the proven rate and the link's capacity refute the other. A partition is measured
-// as a very slow link, and an average would take minutes to forget it.
-func (e *estimator) discardOutdatedRates(receipts *byteLog, isFallingBehind bool, now time.Time) {
-	if isFallingBehind {
+// measureLag returns Measurements.Lag and OnTimeDuration. It also lets the newer of the proven rate and the link's capacity refute
+// the other. A partition is measured as a very slow link, and an average would take minutes to forget it.
+func (e *estimator) measureLag(demand Demand, receipts *byteLog, now time.Time) (lag, onTimeDuration time.Duration) {
+	linkLag := e.link.measureLag(demand.ByteRate)
+	if linkLag > 0 {
 		receipts.eraseOlderSlots(0, now)
-		e.evidence.provenRate = min(e.evidence.provenRate, e.link.usual.getRate())
+		e.proxy.provenRate = min(e.proxy.provenRate, e.link.usual.getRate())
 	} else {
-		e.link.discardRefutedCapacity(e.evidence.recentRate)
+		e.link.discardRefutedCapacity(e.proxy.recentRate)
 	}
-}
-
-// measureLag returns Measurements.Lag and OnTimeDuration.
-func (e *estimator) measureLag(demand Demand, now time.Time) (lag, onTimeDuration time.Duration) {
-	lag = max(e.cpu.lag, e.link.measureLag(demand.ByteRate))
-	// A node can admit more than its link carries before it has measured the link. That is no interruption, so it acts at once.
-	if e.link.gain > 0 && e.link.backlogAge > 2*TickInterval && demand.ByteRate > e.link.usual.getRate() {
-		lag = max(lag, stepDownLag)
-	}
-	if lag >= lateLag {
+	if lag = max(e.cpu.lag, linkLag, e.proxy.lag); lag >= lateLag {
 		e.laggedAt = now
 	}
 	return lag, now.Sub(e.laggedAt)
@@ -137,7 +129,8 @@ func (e *estimator) measureBudgets(m *Measurements, audience Audience, elapsed t
 	}
 	usualCores, presentCores := e.cpu.computeCores(costs, m.Limits.CPUQuota)
 	joinCores := min(e.cpu.limitJoinCores(usualCores, costs, m.Load.Watching, elapsed), presentCores)
-	m.Budget, m.JoinBudget = Budget{presentCores, costs, linkRate}, Budget{joinCores, costs, min(linkRate, e.evidence.getRateLimit())}
+	proxyRate, joinProxyRate := e.proxy.getLinkRates()
+	m.Budget, m.JoinBudget = Budget{presentCores, costs, min(linkRate, proxyRate)}, Budget{joinCores, costs, min(linkRate, joinProxyRate)}
 }
 
 // Tick measures and decides. It returns the bytes a second at which the transport should send media, or 0 for
@@ -145,19 +138,12 @@ func (e *estimator) measureBudgets(m *Measurements, audience Audience, elapsed t
 func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRate int64, shedding Shedding) {
 	c.reserved.redirected.store(Demand{RequestRate: audience.RedirectRate})
 	e, previous, m := &c.estimator, c.latest.Load().decision, c.getMeasurements()
-	audience.IsFallingBehind = audience.IsFallingBehind && m.Limits.IsMeasured && (m.Load.Count >= minViewerCount || previous.WasLate)
-	if audience.IsDistant {
-		c.RecordReceipt(int(usage.BytesAcknowledged-e.usage.BytesAcknowledged), e.tickedAt, now)
-	}
-	isFallingBehind := previous.IsLate && e.laggedAt.Equal(e.tickedAt)
-	elapsed := e.addUsage(now, usage, audience, m.Load)
-	e.evidence.addSample(&c.receipts, audience, m.Load.Watching.ByteRate, elapsed, now)
-	e.discardOutdatedRates(&c.receipts, isFallingBehind, now)
-	m.Lag, m.OnTimeDuration = e.measureLag(m.Load.Watching, now)
+	elapsed := e.addUsage(now, usage, audience, m.Load, &c.receipts)
+	m.Lag, m.OnTimeDuration = e.measureLag(m.Load.Watching, &c.receipts, now)
 	m.HandshakeDelay = usage.HandshakeDelay
 	e.measureBudgets(&m, audience, elapsed)
 
-	latest := &snapshot{Measurements: m, decision: Decide(previous, &m), evidence: e.evidence}
+	latest := &snapshot{Measurements: m, decision: Decide(previous, &m), proxy: e.proxy}
 	if rate := e.link.usual.getRate(); !math.IsInf(rate, 1) {
 		latest.decision.LinkBitsPerSecond = int64(8 * rate)
 	}
@@ -169,7 +155,7 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 		shedding = Shedding{&latest.Budget, m.Load.Watching, m.Load.Watching, latest.decision.MustStepDown}
 	}
 	if m.Limits.IsMeasured {
-		sendRate = cmp.Or(e.link.getSendRate(), e.link.proxy.computeSurgeRate(&m.Limits, audience, m.Load))
+		sendRate = cmp.Or(e.link.getSendRate(), e.proxy.computeSurgeRate(&m.Limits, m.Load))
 	}
 	return sendRate, shedding
 }

@@ -22,18 +22,27 @@ func TestProbeDelaysOnePlaylistOfANearbyViewer(t *testing.T) {
 				sessions = append(sessions, session)
 			}
 			f.configure(func(s *Settings) { s.Limits = admission.Limits{IsMeasured: true, MaxViewers: maxViewers} })
-			f.now = f.now.Add(time.Second)
-			for range 2 {
-				f.handler.Tick(f.now, admission.Usage{})
-				f.now = f.now.Add(admission.TickInterval)
-			}
-			for msn, delay := range []time.Duration{500 * time.Millisecond, 0} {
-				if f.publish("high", uint64(110+msn)); maxViewers > 0 {
-					delay = 0
-				}
+			playSegment := func(msn uint64, delay time.Duration) {
+				f.publish("high", msn)
 				f.start(sessions[0]+"high/index.m3u8", transport.Request{}).finishAfter(delay, 200)
-				f.get(f.getSegmentPath(sessions[0], "high", uint64(110+msn)), 200)
+				for _, session := range sessions {
+					f.get(session+"high/index.m3u8", 200)
+					f.get(f.getSegmentPath(session, "high", msn), 200)
+				}
+				for range (time.Second - delay) / admission.TickInterval {
+					f.now = f.now.Add(admission.TickInterval)
+					f.handler.Tick(f.now, admission.Usage{})
+				}
 			}
+			f.now = f.now.Add(time.Second)
+			for msn := uint64(110); msn < 113; msn++ { // The startup's timings expire.
+				playSegment(msn, 0)
+			}
+			for count := 0; count < 1000 && f.start(joinPath, transport.Request{}).result.Response != nil; count++ {
+			}
+			f.handler.Tick(f.now, admission.Usage{})
+			playSegment(113, map[bool]time.Duration{true: 500 * time.Millisecond}[maxViewers == 0])
+			playSegment(114, 0)
 		})
 	}
 }

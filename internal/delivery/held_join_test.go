@@ -15,7 +15,7 @@ func TestJoinWaitsForEvidenceOfRoom(t *testing.T) {
 	}
 	f.configure(func(s *Settings) { s.Limits.IsMeasured = true })
 	refusal := f.start(joinPath, transport.Request{}).finishAfter(admission.MaxJoinDelay, 503)
-	if requireHeader(t, refusal, "Segrelay-Reason", "full"); refusal.HeaderValue("Retry-After") == "" {
+	if requireHeader(t, refusal, "Segrelay-Reason", "finding-room"); refusal.HeaderValue("Retry-After") == "" {
 		t.Error("expected Retry-After")
 	}
 	for _, session := range sessions {

@@ -2,39 +2,43 @@ package session
 
 import (
 	"cmp"
-	"math"
+	"slices"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/admission"
 )
 
-// A bottleneck that TCP does not see, such as one behind a proxy, slows fast lines down to the rate of the others. The audience
-// shows one if minBehindShare of its demand is falling behind, and minSlowedShare of the demand on fast lines has been slowed,
-// in minSlowedCount sessions. A full link divides its rate equally, so only the high renditions fall behind.
-const minBehindShare, minSlowedShare, minSlowedCount = 0.2, 0.4, 3
+const (
+	// Without a probe, the timed downloads describe the path if minTimedShare of the demand has one. Otherwise quorumShare suffices.
+	minTimedShare, quorumShare = 0.75, 0.4
+	// Only lines that are faster than their share of a full path can show it. They must have minWitnessShare of the timed demand.
+	minWitnessShare = 0.1
+	// A burst counts as lasting at least minBusyShare of a segment's duration.
+	minBusyShare = 0.3
+	// An audience without such lines grows until most of its downloads take contendedRatio times as long as before.
+	contendedRatio = 2
+	// A download that takes up to lineRateRatio times as long as its line needs shows no contention at all.
+	lineRateRatio = 1.1
+	// minSlowedCount viewers rule out one household's own line.
+	minSlowedCount = 3
+	// A timed download counts for timingLifetime segment durations.
+	timingLifetime = 2
+)
 
-// rateMargin is the ratio above which two measured rates differ.
-const rateMargin = 1.5
-
-// audienceSample accumulates an admission.Audience. Most fields are sums of the sessions' reserved rates.
+// audienceSample accumulates an admission.Audience. Its rates are sums of the sessions' reserved rates.
 type audienceSample struct {
-	// sharedRate is computeSharedRate of the previous sample.
-	sharedRate float64
-	// wasOnTime is true if no session was behind for a while, until recently.
-	wasOnTime bool
-
-	totalRate, playingRate, distantRate, behindRate, fastRate, slowedRate, overdueRate float64
-	// untimedRate is that of admission.Audience.UntimedShare. measuredRate sums Media.MeasuredRate.
-	untimedRate, measuredRate float64
-	// receivedRate is the sum of the rates that they receive, and behindReceivedRate that of the ones that are falling behind.
-	receivedRate, behindReceivedRate    float64
-	behindCount, fastCount, slowedCount int
-	downloads                           downloadSample
+	totalRate, playingRate, distantRate, overdueRate float64
+	// steadyRate omits the sessions that are starting. timedRate of it has timings, and slowedRate of that is falling
+	// behind in slowedCount sessions. All of them together receive receivedRate.
+	steadyRate, timedRate, slowedRate, receivedRate float64
+	slowedCount                                     int
+	timings                                         []weightedTiming
 }
 
-// computeSharedRate returns the mean rate of the sessions that are falling behind, which is each one's share of a full link.
-func (a *audienceSample) computeSharedRate() float64 {
-	return a.behindReceivedRate / float64(max(a.behindCount, 1))
+// weightedTiming is the timing of a session that has reserved rate.
+type weightedTiming struct {
+	timing
+	rate float64
 }
 
 // addSession takes an active session, whose lock the caller holds.
@@ -46,56 +50,74 @@ func (a *audienceSample) addSession(session *Session, now time.Time) {
 	if a.totalRate += rate; t.openCount > 0 || now.Sub(t.progressedAt) <= 2*duration {
 		a.playingRate += rate
 	}
-	if t.openCount > 0 && now.Sub(t.requestedAt) > cmp.Or(t.requested.PartDuration, duration) {
-		a.overdueRate += rate
-	}
 	if t.isDistant() {
 		a.distantRate += rate
-	} else if !session.receipts.isSequential && !t.wasBehind && t.requested.PartDuration == 0 {
-		a.untimedRate += rate
 	}
-	a.measuredRate += cmp.Or(session.reserved.MeasuredRate, rate)
-	if now.Sub(session.receipts.timedAt) < 2*duration {
-		a.downloads.addDownload(&session.receipts, rate)
+	if t.openCount > 0 && now.Sub(t.requestedAt) > t.getRequestedDuration() {
+		a.overdueRate += rate
 	}
-	// Until its second request, a session's line is no faster than its first transfer so far.
-	byteCount := float64(max(t.requestedBytes, 1))
-	lineRate := cmp.Or(t.peakRate, byteCount/max(now.Sub(t.requestedAt), timingError).Seconds())
-	mediaRate := byteCount / cmp.Or(t.requested.PartDuration, duration).Seconds()
-	receivedRate := min(lineRate, mediaRate)
-	measuredRate := t.getMeasuredRate(duration, now)
-	isMeasured := measuredRate > 0
-	if isMeasured {
-		receivedRate = min(measuredRate, mediaRate)
+	if session.isStarting {
+		return
 	}
-	if a.receivedRate += receivedRate; receivedRate < mediaRate {
-		a.behindRate, a.behindReceivedRate, a.behindCount = a.behindRate+rate, a.behindReceivedRate+receivedRate, a.behindCount+1
+	latest := session.getLatestTiming(now)
+	if a.steadyRate += rate; now.Sub(latest.endedAt) > max(timingLifetime, time.Duration(latest.busyShare+1))*duration {
+		a.receivedRate += rate
+		return
 	}
-	// A viewer who keeps up with a rendition below the shared rate is evidence of nothing.
-	if fastRate := rateMargin * a.sharedRate; t.peakRate > fastRate && (isMeasured || rate > a.sharedRate) {
-		if a.fastRate, a.fastCount = a.fastRate+rate, a.fastCount+1; isMeasured && measuredRate < min(t.peakRate/rateMargin, max(mediaRate, fastRate)) {
-			a.slowedRate, a.slowedCount = a.slowedRate+rate, a.slowedCount+1
-		}
+	a.timedRate, a.timings = a.timedRate+rate, append(a.timings, weightedTiming{latest, rate})
+	if latest.isFallingBehind() && latest.wasFallingBehind {
+		a.slowedRate, a.slowedCount = a.slowedRate+rate, a.slowedCount+1
 	}
-}
-
-// computeMinSlowedShare adds the sampling error to minSlowedShare. Of a few lossy lines, most are often slow at once.
-// An audience that was on time has no such lines.
-func (a *audienceSample) computeMinSlowedShare() float64 {
-	if a.wasOnTime {
-		return minSlowedShare
+	if t.wasBehind || latest.busyShare > 1 { // It downloads without a break.
+		rate /= max(latest.busyShare, 1.0/holdBackCount)
 	}
-	return min(minSlowedShare+1.5/math.Sqrt(float64(a.fastCount)), 0.9)
+	a.receivedRate += rate
 }
 
 func (a *audienceSample) isPlaying() bool { return 2*a.playingRate > a.totalRate }
 
 func (a *audienceSample) getAudience() admission.Audience {
-	return admission.Audience{
-		IsPlaying: a.isPlaying(), UntimedShare: a.untimedRate / max(a.totalRate, 1), IsDistant: 2*a.distantRate > a.totalRate,
-		IsFallingBehind: a.behindRate > minBehindShare*a.totalRate,
-		IsSlowed:        a.slowedRate > a.computeMinSlowedShare()*a.fastRate && a.slowedCount >= minSlowedCount,
-		Downloads:       a.downloads.getDownloads(a.totalRate),
-		SlowReaderShare: a.overdueRate / max(a.totalRate, 1), ReceivedShare: a.receivedRate / max(a.totalRate, 1),
+	audience := admission.Audience{
+		IsPlaying: a.isPlaying(), IsDistant: 2*a.distantRate > a.totalRate, SlowReaderShare: a.overdueRate / max(a.totalRate, 1),
 	}
+	if a.slowedRate > quorumShare*a.steadyRate && a.slowedCount >= minSlowedCount {
+		audience.Downloads.ReceivedShare = a.receivedRate / a.steadyRate
+	}
+	return audience
+}
+
+// computeCarriedRate returns admission.Downloads.CarriedRate and IsContended. The sessions that have started need pathRate.
+//
+// A full path gives all downloads the same rate. When one ends, the path has thus carried all smaller ones and an equal part of each
+// larger one, from which the length of the whole burst follows. The untimed downloads count as spread evenly.
+func (a *audienceSample) computeCarriedRate(pathRate float64) (carriedRate float64, isContended bool) {
+	slices.SortFunc(a.timings, func(a, b weightedTiming) int { return cmp.Compare(a.rate, b.rate) })
+	var witnesses []weightedTiming
+	var smallerRate, witnessRate, contendedRate float64
+	timedShare := a.timedRate / a.steadyRate
+	for index, timed := range a.timings {
+		carriedShare := (smallerRate + timed.rate*float64(len(a.timings)-index)) / a.timedRate
+		if smallerRate += timed.rate; timed.busyShare > max(1, contendedRatio*timed.fastestShare) {
+			contendedRate += timed.rate
+		}
+		burstShare, isLineFast := timed.busyShare/carriedShare, slowedRatio*timed.fastestShare <= shortShare*carriedShare
+		if burstShare <= admission.ContendedShare || isLineFast && !timed.isUpperBound {
+			showsRoom := timed.isUpperBound || timed.busyShare <= lineRateRatio*timed.fastestShare || burstShare <= minBusyShare
+			if timed.busyShare = 1 / (timedShare/max(burstShare, minBusyShare) + 1 - timedShare); showsRoom {
+				timed.busyShare = min(timed.busyShare, admission.ContendedShare)
+			}
+			witnesses, witnessRate = append(witnesses, timed), witnessRate+timed.rate
+		}
+	}
+	if hasWitnesses := witnessRate >= minWitnessShare*a.timedRate && len(witnesses) >= minSlowedCount; !hasWitnesses && 2*contendedRate > a.timedRate {
+		return pathRate, true
+	} else if !hasWitnesses {
+		return pathRate / admission.ContendedShare, false
+	}
+	slices.SortFunc(witnesses, func(a, b weightedTiming) int { return cmp.Compare(a.pathRate/a.busyShare, b.pathRate/b.busyShare) })
+	median := witnesses[0]
+	for index, rate := 1, median.rate; 2*rate < witnessRate; index++ {
+		median, rate = witnesses[index], rate+witnesses[index].rate
+	}
+	return median.pathRate / median.busyShare, median.busyShare > admission.ContendedShare
 }

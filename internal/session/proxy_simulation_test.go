@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/testutil/network"
 )
 
 func TestOverloadOfAProxyStallsNobody(t *testing.T) {
@@ -49,9 +51,28 @@ func TestOverloadOfASmallProxyStallsNoPlayerThatPolls(t *testing.T) {
 	requirePromise(t, fillSmallProxy(t, 0), minUsedShare)
 }
 
-// With this seed, a burst of a few timed downloads overstates the proxy's rate.
+// With these seeds, a probe of a few timed downloads once overstated the proxy's rate.
 func TestOverstatedProbeOfASmallProxyStallsNobody(t *testing.T) {
-	expectOnlyStalls(t, fillSmallProxy(t, 31), "K17")
+	for _, seed := range []uint64{7, 13, 31} {
+		requirePromise(t, fillSmallProxy(t, seed), minUsedShare)
+	}
+}
+
+// Each kind of player downloads at another time in a probe, so none of them sees the whole load.
+func TestProbeOfMixedPlayersBehindASmallProxyStallsNobody(t *testing.T) {
+	for seed := range uint64(12) {
+		e := newSimulatedEdge(seed, measuredLimits)
+		bottlenecks["Link"](e, 30)
+		e.hasProxy = true
+		for _, group := range []viewerGroup{{arePolling: true}, {reloadConcurrently: true}, {}} {
+			group.count, group.lines = 30, network.HarshLines
+			e.addViewers(group)
+		}
+		if e.runFor(2 * time.Minute); countViewers(e.viewers, hasStalled) > 0 || seed == 11 {
+			expectOnlyStalls(t, e, "K17")
+			return
+		}
+	}
 }
 
 func fillSmallProxy(t *testing.T, seed uint64) *simulatedEdge {
@@ -72,7 +93,8 @@ func TestProxyWithRoomAdmitsEveryViewerWhoRetries(t *testing.T) {
 		group   viewerGroup
 		timeout time.Duration
 	}{
-		"Households":  {viewerGroup{count: 1300}, 30 * time.Second},
+		"Households":  {viewerGroup{count: 1300}, 10 * time.Second},
+		"Loopback":    {viewerGroup{count: 1300, lines: loopbackLines}, 3 * time.Second}, // The edge has run for 1 s.
 		"SlowLines":   {viewerGroup{count: 1000, joinRate: 50, lines: slowLines}, 45 * time.Second},
 		"MobileLines": {viewerGroup{count: 1000, joinRate: 50, lines: mobileLines}, 180 * time.Second},
 		"Polling":     {viewerGroup{count: 1000, arePolling: true}, 90 * time.Second},

@@ -63,7 +63,7 @@ type Session struct {
 	buffer    playbackBuffer
 	transfers transferTimer
 	receipts  receiptState
-	probing   probeState
+	pathShare pathShare
 	sentBytes byteCounter
 	// openedRenditions holds those whose playlists a session with hasFixedRendition has received.
 	openedRenditions []string
@@ -160,8 +160,9 @@ func (s *Session) HoldPlaylist(media *Media, deadline, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.receipts.hasWaited = true; s.classifyMedia(media, now).IsVariant {
-		s.heldUntil, s.probing.hasBlocked = deadline.Add(maxTimerDelay), true
+		s.heldUntil = deadline.Add(maxTimerDelay)
 		s.inferReceiptFromReload(media, now)
+		s.updatePathShare(now)
 	}
 }
 
@@ -216,10 +217,10 @@ func (s *Session) RequestSegment(media *Media, byteCount int, roundTripTime time
 	}
 	s.inferReceiptFromSegment(media, now)
 	s.transfers.beginTransfer(media, byteCount, roundTripTime, isStarting, now)
-	s.logProbedDownload(media, byteCount, now)
 	if isStarting {
 		s.isStarting = !media.IsVariant || media.MSN < s.transfers.listedMSN
 	}
+	s.updatePathShare(now)
 	// A player fetches the listed media before it acts on the reload that moves it or steps it down, even if that is answered first.
 	return Schedule{
 		DueAt: dueAt, IsLowPriority: !isReserved && !s.hasMoved && !s.isAwaitingReload(),
@@ -252,7 +253,8 @@ func (s *Session) deactivate() {
 	s.isActive, s.isWaitingForEncoder = false, false
 	s.action.Store(int32(admission.ActionNone))
 	s.table.controller.Release(s.claim)
-	s.confirmJoin()
+	s.pathShare.highestRate = 0
+	s.updatePathShare(s.lastActiveAt)
 }
 
 func (s *Session) getIdleTimeout() time.Duration {

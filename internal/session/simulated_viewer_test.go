@@ -116,6 +116,9 @@ func (v *simulatedViewer) requestJoin() {
 		return
 	}
 	retryDelay := time.Duration(3+e.random.IntN(10)) * time.Second
+	if isHeld {
+		retryDelay = time.Duration(1+e.random.IntN(2)) * time.Second // The node is finding its room.
+	}
 	if v.wasRefused = true; v.retryWithoutPause {
 		retryDelay = 500 * time.Millisecond // The handler delays frequent errors.
 	}

@@ -22,6 +22,7 @@ var (
 	audioLadder    = []float64{8e3}
 	distantLines   = emulator.Profile{MedianRoundTrip: 100 * time.Millisecond, MedianBitsPerSecond: 80e6, MinimumBitsPerSecond: 20e6}
 	slowLines      = emulator.Profile{MedianRoundTrip: time.Millisecond, MedianBitsPerSecond: 1, MinimumBitsPerSecond: 15e6}
+	loopbackLines  = emulator.Profile{MedianRoundTrip: time.Millisecond, MedianBitsPerSecond: 5e9, MinimumBitsPerSecond: 5e9}
 	mobileLines    = emulator.Profile{MedianRoundTrip: 60 * time.Millisecond, MedianBitsPerSecond: 1.5e6, MinimumBitsPerSecond: 3e5, LossProbability: 0.005}
 	lossyLines     = emulator.Profile{MedianRoundTrip: 30 * time.Millisecond, MedianBitsPerSecond: 50e6, MinimumBitsPerSecond: 20e6, LossProbability: 0.015}
 )

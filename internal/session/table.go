@@ -13,9 +13,6 @@ import (
 // minPauseDuration is the time between two ticks from which the process counts as having been paused.
 const minPauseDuration = 500 * time.Millisecond
 
-// minOnTimeDuration without a session that is behind shows that the audience's lines are steady.
-const minOnTimeDuration = 1500 * time.Millisecond
-
 // Table holds the sessions of one node. It is safe for concurrent use.
 type Table struct {
 	controller *admission.Controller
@@ -27,14 +24,13 @@ type Table struct {
 	// A session that has been silent since before interruptedUntil may be retrying, because it has no other edge,
 	// or may still be downloading from a full proxy. Only Tick uses it.
 	interruptedUntil time.Time
-	// sharedRate is the result of the previous Tick's audienceSample.computeSharedRate, and downloadRate that of downloadSample.computeMeanRate.
-	sharedRate, downloadRate float64
-	// behindAt is the latest Tick at which a session was behind, and onTimeAt the latest that was minOnTimeDuration after it.
-	behindAt, onTimeAt time.Time
-	// probe is nil between two probes.
-	probe atomic.Pointer[burstProbe]
-	// probesPolls is burstProbe.timesPolls of the next one.
-	probesPolls bool
+	// pathRate is the sum of what the sessions take of the path, in bytes a second. Starting ones take startingRate of it.
+	pathRate, startingRate atomic.Int64
+	// probe is nil between two probes. needsProof asks the next Tick for one.
+	probe      atomic.Pointer[probe]
+	needsProof atomic.Bool
+	// timedAt is the latest Tick that measured the path, and uncontendedAt the latest that found no limit.
+	timedAt, uncontendedAt time.Time
 	// marked holds the sessions that the latest of markCount calls of markExcess has selected.
 	marked    []*Session
 	markCount uint64
@@ -60,8 +56,8 @@ func (t *Table) Join(stream string, highest *Media, now time.Time, issueToken fu
 	}
 	session := &Session{table: t, token: issueToken(), stream: stream}
 	session.activate(highest, claim, now)
-	session.receipts.unconfirmedRate = int64(highest.MeasuredRate)
-	t.controller.AddUnconfirmedRate(session.receipts.unconfirmedRate)
+	session.pathShare.highestRate = highest.getMeasuredRate()
+	session.updatePathShare(now)
 	t.sessions.add(session)
 	return true
 }
@@ -109,26 +105,20 @@ func (t *Table) Tick(now time.Time, usage admission.Usage, observeDelay func(tim
 	}
 	t.resumedAt.Store(&resumedAt)
 	t.tickedAt.Store(&now)
-	sample := audienceSample{sharedRate: t.sharedRate, wasOnTime: now.Sub(t.onTimeAt) < minIdleTimeout, downloads: downloadSample{meanRate: t.downloadRate}}
+	var sample audienceSample
 	t.sessions.visitSome(func(session *Session) {
 		session.mu.Lock()
 		defer session.mu.Unlock()
 		// A viewer who reconnects may be waiting for its handshake.
 		if session.applyTimeouts(now.Add(-usage.HandshakeDelay)); session.isActive {
-			session.applyConfirmationTimeout(now)
+			session.updatePathShare(now)
 			sample.addSession(session, now)
 			session.transfers.reportDelay(observeDelay)
 		}
 	})
-	if sample.behindCount > 0 || sample.totalRate == 0 {
-		t.behindAt = now
-	} else if now.Sub(t.behindAt) > minOnTimeDuration {
-		t.onTimeAt = now
-	}
 	audience := sample.getAudience()
-	audience.Burst = t.advanceProbe(&sample, now)
-	t.downloadRate = sample.downloads.computeMeanRate()
-	if t.sharedRate = sample.computeSharedRate(); audience.IsFallingBehind && audience.IsSlowed {
+	t.measurePath(&sample, &audience.Downloads, now)
+	if audience.Downloads.ReceivedShare > 0 {
 		t.interruptedUntil = now.Add(minIdleTimeout)
 	}
 	t.redirectRate += float64(t.redirectCount.Swap(0)) - t.redirectRate*admission.TickInterval.Seconds()

@@ -1,8 +1,6 @@
 package session
 
 import (
-	"cmp"
-	"math"
 	"time"
 )
 
@@ -21,15 +19,11 @@ type transferTimer struct {
 	// latest is the latest delivery that shows what the line can carry.
 	latest Delivery
 
-	// requested is the latest request for a variant, of requestedBytes at requestedAt. peakRate is the highest rate, in
-	// bytes a second, that the time between two such requests has proven. That works behind a proxy too.
+	// requested is the latest request for a variant, of requestedBytes at requestedAt. wasBehind is true if newer media was listed.
 	requested      Media
 	requestedBytes int
 	requestedAt    time.Time
 	wasBehind      bool
-	peakRate       float64
-	// measuredRate is the latest such rate if the viewer did not wait for the encoder in that time, and otherwise 0.
-	measuredRate float64
 
 	// ingestedAt belongs to the latest segment if that was at the live edge. delay is its unreported delivery delay, or 0.
 	ingestedAt time.Time
@@ -56,30 +50,10 @@ func (t *transferTimer) beginTransfer(media *Media, byteCount int, roundTripTime
 	if !media.IsVariant {
 		return
 	}
-	if t.measuredRate = 0; !t.requestedAt.IsZero() && media.follows(&t.requested) {
-		// The time for which the response waited in the node says nothing about the line.
-		interval := max(min(now.Sub(t.requestedAt), now.Sub(t.latest.StartedAt)), timingError)
-		rate := float64(t.requestedBytes) / interval.Seconds()
-		t.peakRate = max(t.peakRate, rate)
-		if t.wasBehind || t.isBehind(media) && interval > cmp.Or(media.PartDuration, media.Duration) {
-			t.measuredRate = rate
-		}
-	}
 	t.requested, t.requestedBytes, t.requestedAt, t.wasBehind = *media, byteCount, now, t.isBehind(media)
 	if t.ingestedAt = (time.Time{}); media.MSN >= t.listedMSN && !isStarting {
 		t.ingestedAt = media.IngestedAt
 	}
-}
-
-// getMeasuredRate returns the present rate of the line, or an upper bound of it, or 0 if that is unknown.
-func (t *transferTimer) getMeasuredRate(segmentDuration time.Duration, now time.Time) float64 {
-	switch elapsed := now.Sub(t.requestedAt); {
-	case t.openCount > 0 && t.roundTripTime > 0 && elapsed > segmentDuration:
-		return min(float64(t.requestedBytes)/elapsed.Seconds(), cmp.Or(t.measuredRate, math.Inf(1)))
-	case elapsed < holdBackCount*segmentDuration:
-		return t.measuredRate
-	}
-	return 0
 }
 
 // isBehind reports whether the session knows of newer media.

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/admission"
 	"github.com/segrelay/segrelay/internal/delivery/ladder"
 	"github.com/segrelay/segrelay/internal/delivery/reply"
 	"github.com/segrelay/segrelay/internal/session"
@@ -48,8 +49,10 @@ func (s *Stage) AdmitJoin(request *transport.Request, join Join, issueToken func
 // RefuseJoin answers a join for which no edge has room.
 func (s *Stage) RefuseJoin(request *transport.Request, cause reply.Reason, now time.Time) transport.Result {
 	s.metrics.refusedJoinCount.Add(1)
-	minSeconds := 0
-	if s.Controller.GetStatus().HasHandshakeQueue {
+	status, minSeconds := s.Controller.GetStatus(), 0
+	if wasHeld := now.Sub(request.ReceivedAt) >= admission.MaxJoinDelay; wasHeld && !status.IsFull && cause == reply.ReasonFull {
+		cause = reply.ReasonFindingRoom
+	} else if status.HasHandshakeQueue && status.IsFull {
 		minSeconds = reply.MinBacklogSeconds
 	}
 	if seconds := s.retries.reserveRetry(now, s.Controller.GetRetryRate(), minSeconds); seconds >= reply.MinBacklogSeconds {

@@ -20,6 +20,7 @@ const (
 	ReasonInvalidJWT
 	ReasonInvalidSession
 	ReasonFull
+	ReasonFindingRoom
 	ReasonRetryBacklog
 	ReasonNoEdge
 	ReasonReserveFull
@@ -74,6 +75,7 @@ func describeReasons() [reasonCount]reasonDescription {
 		ReasonRevoked:          {"revoked", http.StatusForbidden, "the operator has revoked this viewer's access", 0, 0, nil},
 		ReasonSessionLimit:     {"session-limit", http.StatusForbidden, "newer sessions of the same viewer have replaced this one", 0, 0, nil},
 		ReasonFull:             {"full", unavailable, "there is no room for a new viewer", 3, 12, nil},
+		ReasonFindingRoom:      {"finding-room", unavailable, "the edge has not yet proven room for a new viewer", 1, 2, nil},
 		ReasonRetryBacklog:     {"retry-backlog", unavailable, "there is no room for a new viewer, and many are waiting", MinBacklogSeconds, MaxBacklogSeconds, nil},
 		ReasonNoEdge:           {"no-edge", unavailable, "no edge can take a new viewer now", 3, 12, nil},
 		ReasonReserveFull:      {"reserve-full", unavailable, "there is no room for a viewer from another edge", 1, 3, nil},

@@ -44,7 +44,7 @@ type proxyMeter struct {
 	// carriedRate and isContended are those of the latest Downloads that had a CarriedRate.
 	carriedRate float64
 	isContended bool
-	carriedAge time.Duration
+	carriedAge  time.Duration
 	// reservedRatio converts those rates into reserved ones.
 	reservedRatio float64
 	// lateRate is the reserved rate that the path carried when it last caused a lag, which ended onTimeDuration ago. It is 0 after recoveryTime.

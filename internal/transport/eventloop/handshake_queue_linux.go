@@ -34,7 +34,6 @@ func (l *eventLoop) closeOverdueHandshakes() {
 				break
 			}
 			l.counters.ClosedHandshakes.Add(1)
-			l.engine.refused.addAddress(c.peerAddress) // The next attempt is a retry.
 			c.close()
 		}
 	}

@@ -72,7 +72,7 @@ func (c *nodesCommand) Run(ctx context.Context) error {
 
 func (r *nodesRun) createCluster(d *deployment) error {
 	nodes := config.NewLocalNodes(config.TierSizes{Origins: 2, Shields: r.Shields, Regionals: r.Regionals, Edges: r.Edges}, 1)
-	basePort, releasePorts, err := localcluster.ReservePorts(3*len(nodes) + 2)
+	basePort, releasePorts, err := localcluster.ReservePorts(5)
 	if err != nil {
 		return err
 	}
@@ -80,8 +80,9 @@ func (r *nodesRun) createCluster(d *deployment) error {
 	var inventory strings.Builder
 	inventory.WriteString("tier,host,zone,name,url,listen,peer_listen,peer_address,admin_listen\n")
 	for index, node := range nodes {
+		host := fmt.Sprintf("127.1.%d.%d", index/250, 1+index%250) // Linux routes all of 127.0.0.0/8 to the loopback interface.
 		fmt.Fprintf(&inventory, "%s,%s,zone-%d,%s,http://%[2]s:%[5]d,%[2]s:%[5]d,%[2]s:%[6]d,%[2]s:%[6]d,%[2]s:%[7]d\n",
-			node.Tier, loopbackAddress, index%r.Zones, node.Name, basePort+3*index, basePort+3*index+1, basePort+3*index+2)
+			node.Tier, host, index%r.Zones, node.Name, basePort, basePort+1, basePort+2)
 	}
 	directory, inventoryPath := filepath.Join(d.directory, "cluster"), filepath.Join(d.directory, "inventory.csv")
 	if err := os.WriteFile(inventoryPath, []byte(inventory.String()), 0o600); err != nil {
@@ -94,7 +95,7 @@ func (r *nodesRun) createCluster(d *deployment) error {
 	if err != nil {
 		return err
 	}
-	r.cluster = localcluster.Open(r.binary, directory, settings, basePort+3*len(nodes))
+	r.cluster = localcluster.Open(r.binary, directory, settings, basePort+3)
 	d.addCleanup(r.cluster.Close)
 	return nil
 }

@@ -65,21 +65,20 @@ func (c *upperTiersCommand) Run(ctx context.Context) error {
 	for _, node := range settings.ListEnabledNodes(config.TierRegional) {
 		regionals[node.Name] = &emulatedRegional{name: node.Name, parents: []*config.Node{nodesByName[rankings[node.Name][0]], nodesByName[rankings[node.Name][1]]}}
 	}
-	var edges []*emulatedEdge
 	for _, node := range settings.ListEnabledNodes(config.TierEdge) {
-		edges = append(edges, newEmulatedEdge(node, regionals[rankings[node.Name][0]], regionals[rankings[node.Name][1]]))
+		addEmulatedEdge(node, regionals[rankings[node.Name][0]], regionals[rankings[node.Name][1]])
 	}
 	for _, regional := range regionals {
 		if err := regional.connect(ctx, settings); err != nil {
 			return err
 		}
+		go tick.Repeat(ctx, loadtable.ExchangeInterval, func(time.Time) {
+			for _, edge := range regional.edges {
+				edge.sendReports(c.Full, time.Now())
+			}
+		})
 	}
-	go tick.Repeat(ctx, loadtable.ExchangeInterval, func(now time.Time) {
-		for _, edge := range edges {
-			edge.sendReports(c.Full, now)
-		}
-	})
-	if err := sleepUntil(ctx, time.Now().Add(10*time.Second)); err != nil {
+	if err := sleepUntil(ctx, time.Now().Add(15*time.Second)); err != nil {
 		return err
 	}
 	before := readTreeUsage(ctx, r.cluster)
@@ -87,7 +86,7 @@ func (c *upperTiersCommand) Run(ctx context.Context) error {
 		return err
 	}
 	printTierUsage(before, readTreeUsage(ctx, r.cluster))
-	return checkUpperTiers(ctx, settings, &edges[0].parent.table, len(edges))
+	return checkUpperTiers(ctx, settings, &regionals["regional-1"].table, c.Edges)
 }
 
 // checkUpperTiers requires that the health and the audience of every edge have passed through the origins.
@@ -115,20 +114,18 @@ const emulatedViewerCount = 1000
 
 // emulatedEdge reports a load that always changes. It receives nothing.
 type emulatedEdge struct {
-	node   config.Node
-	parent *emulatedRegional
-	table  loadtable.Table
-	links  map[*loadtable.Parent]*loadtable.Child
+	node  config.Node
+	table loadtable.Table
+	links map[*loadtable.Parent]*loadtable.Child
 }
 
-func newEmulatedEdge(node config.Node, parent, fallback *emulatedRegional) *emulatedEdge {
-	edge := &emulatedEdge{node: node, parent: parent, links: map[*loadtable.Parent]*loadtable.Child{}}
+func addEmulatedEdge(node config.Node, parent, fallback *emulatedRegional) {
+	edge := &emulatedEdge{node: node, links: map[*loadtable.Parent]*loadtable.Child{}}
 	for _, regional := range []*emulatedRegional{parent, fallback} {
 		edge.links[edge.table.AddParent(regional.name, false)] = regional.table.AddChild(node.Name, true)
 	}
 	edge.table.SetParents([]string{parent.name, fallback.name})
-	parent.edgeNames = append(parent.edgeNames, node.Name)
-	return edge
+	parent.edges = append(parent.edges, edge)
 }
 
 func (e *emulatedEdge) sendReports(isFull bool, now time.Time) {
@@ -145,10 +142,10 @@ func (e *emulatedEdge) sendReports(isFull bool, now time.Time) {
 
 // emulatedRegional watches two shields, and fetches no media.
 type emulatedRegional struct {
-	name      string
-	parents   []*config.Node
-	edgeNames []string
-	table     loadtable.Table
+	name    string
+	parents []*config.Node
+	edges   []*emulatedEdge
+	table   loadtable.Table
 	// mu guards reportCount, which counts the calls of buildSummaries.
 	mu          sync.Mutex
 	reportCount int
@@ -189,9 +186,9 @@ func (r *emulatedRegional) buildSummaries(peerprotocol.SummaryMode) []peerprotoc
 	defer r.mu.Unlock()
 	r.reportCount++
 	summaries := []peerprotocol.Summary{{Name: r.name, ReportedAt: time.Now(), Status: json.RawMessage("{}")}}
-	for index := r.reportCount % audienceForwardInterval; index < len(r.edgeNames); index += audienceForwardInterval {
+	for index := r.reportCount % audienceForwardInterval; index < len(r.edges); index += audienceForwardInterval {
 		counted := audience.StreamReport{
-			CounterID: r.edgeNames[index], Second: time.Now().Unix(), CounterAgeMilliseconds: int64(1000 * r.reportCount),
+			CounterID: r.edges[index].node.Name, Second: time.Now().Unix(), CounterAgeMilliseconds: int64(1000 * r.reportCount),
 			Totals:             audience.Totals{Sessions: 100*r.reportCount + rand.N(100), WatchSeconds: emulatedViewerCount * (float64(r.reportCount) + rand.Float64())},
 			ViewersByRendition: map[string]int{"360p": rand.N(200), "540p": rand.N(400), "720p": rand.N(600), "1080p": rand.N(800)},
 		}
@@ -199,7 +196,7 @@ func (r *emulatedRegional) buildSummaries(peerprotocol.SummaryMode) []peerprotoc
 			counted.RecentViewers = append(counted.RecentViewers, emulatedViewerCount)
 		}
 		encoded, _ := json.Marshal(audience.Report{Streams: map[string]audience.StreamReport{"final": counted}}) // Its numbers are finite.
-		summaries = append(summaries, peerprotocol.Summary{Name: r.edgeNames[index], Audience: encoded})
+		summaries = append(summaries, peerprotocol.Summary{Name: r.edges[index].node.Name, Audience: encoded})
 	}
 	return summaries
 }

@@ -18,6 +18,8 @@ const (
 type Routing struct {
 	// Reserve is the failure whose viewers must fit elsewhere: one edge of each zone, or the largest zone.
 	Reserve string `yaml:"reserve"`
+	// FallbackURL, if set, has a host name that always resolves to running edges. Players turn to it when their own edges have left.
+	FallbackURL string `yaml:"fallback_url"`
 	// TrustedProxies lists the peers whose X-Forwarded-For header names the viewer.
 	TrustedProxies []Network `yaml:"trusted_proxies"`
 	// GeoIPDatabase is a file in the MaxMind DB format.
@@ -69,6 +71,11 @@ var (
 func (c *Cluster) validateRouting(report *errorReport) {
 	if reserve := c.Routing.Reserve; reserve != ReserveEdge && reserve != ReserveZone {
 		report.add(keyPath{"routing", "reserve"}, "expected edge or zone, got %q", reserve)
+	}
+	if c.Routing.FallbackURL = strings.TrimSuffix(c.Routing.FallbackURL, "/"); c.Routing.FallbackURL != "" {
+		if err := validateBaseURL(c.Routing.FallbackURL); err != nil {
+			report.add(keyPath{"routing", "fallback_url"}, "%v", err)
+		}
 	}
 	firstKeys := map[string]keyPath{}
 	for ruleIndex, rule := range c.Routing.Zones {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/delivery/edgecall"
-	"github.com/segrelay/segrelay/internal/delivery/inbound"
 	"github.com/segrelay/segrelay/internal/delivery/route"
 	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/wakeup"
@@ -13,7 +12,7 @@ import (
 
 func TestPlayerIsSteeredOffADrainingEdgeAtTheStartOfASegment(t *testing.T) {
 	for isDraining, expectedDelay := range map[bool]time.Duration{false: 0, true: 125 * time.Millisecond} {
-		path, backup := newFixture(t).join("")+inbound.SteeringName, newColdFixture(t, "edge-2")
+		path, backup := joinWithBackup(t)
 		backup.publish("low", 109)
 		backup.store.InsertPart(backup.sealPart("low", 110, 0))
 		backup.closeOpenSegment("low")

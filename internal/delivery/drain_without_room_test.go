@@ -1,12 +1,10 @@
 package delivery
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/segrelay/segrelay/internal/delivery/player"
 	"github.com/segrelay/segrelay/internal/routing"
-	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
@@ -21,7 +19,7 @@ func TestDrainWithoutRoomRedirectsToTheCDNOrContinues(t *testing.T) {
 		expectedLocation string
 		prolongsDrain    bool
 	}{
-		"GStreamer":             {newCDNFixture, fullLoad, gstreamerRequest, 301, cdnURL + player.GstreamerFormName, true},
+		"GStreamer":             {newCDNFixture, fullLoad, gstreamerRequest, 301, cdnURL + player.GStreamerFormName, true},
 		"script":                {newCDNFixture, fullLoad, scriptRequest, 200, "", false},
 		"no healthy edge":       {newCDNFixture, routing.Load{}, scriptRequest, 200, "", false},
 		"GStreamer without CDN": {newPartFixture, fullLoad, gstreamerRequest, 200, "", true},
@@ -53,9 +51,7 @@ func TestScriptWithoutABackupProlongsADrainWithoutRoom(t *testing.T) {
 	f.reportOtherEdges(routing.Load{IsHealthy: true})
 	f.handler.route.DrainState.HasStarted.Store(true)
 	f.start(path, scriptRequest).finish(200)
-	var violation error
 	if !f.handler.route.DrainState.IsRequired(f.now) {
-		violation = errors.New("expected the reload to prolong the drain")
+		t.Error("expected the reload to prolong the drain")
 	}
-	testutil.ExpectFailure(t, "N400", violation)
 }

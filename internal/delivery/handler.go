@@ -98,6 +98,9 @@ func (h *Handler) Handle(request *transport.Request, now time.Time) transport.Re
 }
 
 func (h *Handler) serveViewer(request *transport.Request, parsed *inbound.Route, now time.Time) transport.Result {
+	if parsed.Kind != inbound.CDNRoute && h.route.IsMisdirected(request) {
+		return h.refuser.Refuse(request, reply.ReasonMisdirected, now)
+	}
 	if refusal, isAuthorized := h.authorizer.Authorize(request, parsed, now); !isAuthorized {
 		return refusal
 	}

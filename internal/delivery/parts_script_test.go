@@ -77,6 +77,7 @@ func TestScriptWithoutHintsGetsALastPartBeforeItsSegment(t *testing.T) {
 
 func TestSteeringOfPartsHasAShortTTLOnlyAfterAHold(t *testing.T) {
 	home, backup := newPartFixture(t), newColdFixture(t, "edge-2")
+	home.configure(func(s *Settings) { s.OtherEdges = s.OtherEdges[:1] })
 	multivariant, target := home.joinAsScript("?latency=low")
 	if !strings.Contains(multivariant, `steering.json?latency=low"`) {
 		t.Fatalf("expected the latency in the steering URI, got\n%s", multivariant)

@@ -240,7 +240,7 @@ func TestLaggingEdgeEndsTheWaitForMediaThatItLacks(t *testing.T) {
 
 func TestEdgeThatWasCutOffSteersNoPlayerToItself(t *testing.T) {
 	for hadLiveMedia, expected := range map[bool]string{false: `"PATHWAY-PRIORITY":["backup"`, true: `"PATHWAY-PRIORITY":["home"`} {
-		path, backup := newFixture(t).join("")+inbound.SteeringName, newColdFixture(t, "edge-2")
+		path, backup := joinWithBackup(t)
 		backup.configure(func(s *Settings) { s.Self.Zone = "a" })
 		for _, edge := range backup.settings.OtherEdges {
 			backup.setProbe(edge.URL, edgecall.Probe{IsDown: true})

@@ -22,8 +22,10 @@ type Settings struct {
 	// Self is this node. OtherEdges is empty unless it is an edge.
 	Self       routing.Edge
 	OtherEdges []routing.Edge
-	Locator    routing.Locator
-	Limits     admission.Limits
+	// DisabledEdges are the other edges that the cluster file disables.
+	DisabledEdges []routing.Edge
+	Locator       routing.Locator
+	Limits        admission.Limits
 	// IsDisabled is true for an edge that the cluster file disables. It admits a routed join only if no other edge has room.
 	IsDisabled bool
 
@@ -40,6 +42,8 @@ type Settings struct {
 	HasBackupVariants, HasContentSteering bool
 	// SharedURL is the node's shared_url, or "".
 	SharedURL string
+	// FallbackURL is routing.fallback_url, or "".
+	FallbackURL string
 	// ReloadTimeout is the longest hold of a blocking reload, in target durations.
 	ReloadTimeout float64
 	// FailsReloadOnTimeout answers a reload that timed out with 503 instead of the present playlist.
@@ -82,9 +86,10 @@ func (h *Handler) Configure(settings Settings, now time.Time) {
 	})
 	h.admit.Configure(admit.Settings{Limits: settings.Limits, CDNCopies: settings.CDN.Copies})
 	h.route.Configure(route.Settings{
-		Self: settings.Self, OtherEdges: settings.OtherEdges, Locator: settings.Locator, IsDisabled: settings.IsDisabled,
+		Self: settings.Self, OtherEdges: settings.OtherEdges, DisabledEdges: settings.DisabledEdges,
+		Locator: settings.Locator, IsDisabled: settings.IsDisabled,
 		HasBackupVariants: settings.HasBackupVariants, HasContentSteering: settings.HasContentSteering,
-		SharedURL: settings.SharedURL, CDNURL: settings.CDN.URL,
+		SharedURL: settings.SharedURL, FallbackURL: settings.FallbackURL, CDNURL: settings.CDN.URL,
 	})
 	h.wait.Configure(wait.Settings{ReloadTimeout: settings.ReloadTimeout, FailsReloadOnTimeout: settings.FailsReloadOnTimeout})
 	h.settings.Store(&settings)

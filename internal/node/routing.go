@@ -33,6 +33,8 @@ func listEdges(cluster *config.Cluster) (edges []routing.Edge) {
 func loadRoutingSettings(cluster *config.Cluster, settings *delivery.Settings) (err error) {
 	others := slices.DeleteFunc(listEdges(cluster), func(edge routing.Edge) bool { return edge.Name == settings.Self.Name })
 	settings.OtherEdges = slices.DeleteFunc(slices.Clone(others), func(edge routing.Edge) bool { return edge.IsDisabled })
+	settings.DisabledEdges = slices.DeleteFunc(slices.Clone(others), func(edge routing.Edge) bool { return !edge.IsDisabled })
+	settings.FallbackURL = cluster.Routing.FallbackURL
 	settings.IsDisabled = slices.ContainsFunc(cluster.Nodes, func(node config.Node) bool { return node.Name == settings.Self.Name && node.Disabled })
 	sizes := listEdgeSizes(cluster)
 	hasZoneReserve := cluster.Routing.Reserve == config.ReserveZone

@@ -39,6 +39,8 @@ type Request struct {
 	// the last elements, which trusted proxies appended, are reliable.
 	ForwardedFor string
 
+	// ServerName is the name for which the client opened its TLS connection, or "". HTTP/2 clients reuse one for other names.
+	ServerName string
 	// PeerAddress is the remote address of the connection. An IPv4 address is never IPv4-mapped.
 	PeerAddress netip.Addr
 	// RoundTripTime is the lowest that TCP has measured on the connection, or 0 if it is unknown.

@@ -10,6 +10,7 @@ import (
 	"github.com/segrelay/segrelay/internal/delivery/ladder"
 	"github.com/segrelay/segrelay/internal/delivery/player"
 	"github.com/segrelay/segrelay/internal/delivery/reply"
+	"github.com/segrelay/segrelay/internal/delivery/sessiontoken"
 	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -45,7 +46,7 @@ func (r *Renderer) RenderJoin(request *transport.Request, offer *ladder.Offer, t
 	options.IsAvailable, options.MarksDuplicates = offer.ListsRendition, player.IsBrowserScript(request)
 	source := offer.Multivariant
 	if player.IsBrowserScript(request) {
-		source, options.VariantQuery = r.prepareScriptStart(offer, options.ListsParts, len(options.Pathways) > 1, now)
+		source, options.VariantQuery = r.prepareScriptStart(offer, options.ListsParts, sessiontoken.ReadClaims(token).Backup != 0, now)
 	}
 	body := playlist.RenderMultivariant(source, options)
 	if body == nil {

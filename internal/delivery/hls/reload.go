@@ -58,7 +58,7 @@ func (r *Renderer) SelectMediaPlaylist(request *transport.Request, t *inbound.Ta
 	return reload.Prepared.selectResponse(request, directives)
 }
 
-var sharedForms = map[string]int{player.ChromiumFormName: formUndated, player.GstreamerFormName: formGStreamer}
+var sharedForms = map[string]int{player.ChromiumFormName: formUndated, player.GStreamerFormName: formGStreamer}
 
 // RenderSharedPlaylist returns the playlist that answers request, a cache's reload. It depends only on the URL.
 func RenderSharedPlaylist(request *transport.Request, reload *Reload) *transport.Response {

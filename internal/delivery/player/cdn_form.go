@@ -9,7 +9,7 @@ import (
 
 // A cache shares a response among all players, so the URL names the form that a player needs. The edge
 // adds FormParameter when it redirects the player.
-const FormParameter, ChromiumFormName, GstreamerFormName = "player", "chromium", "gstreamer"
+const FormParameter, ChromiumFormName, GStreamerFormName = "player", "chromium", "gstreamer"
 
 // ffmpegFormName selects the standard playlist, but a redirect from a stopped variant, which ffmpeg and mpv do not leave by themselves.
 const ffmpegFormName = "ffmpeg"
@@ -28,7 +28,7 @@ func AppendForm(location string, request *transport.Request) string {
 	case Chromium:
 		return location + separator + FormParameter + "=" + ChromiumFormName
 	case GStreamer:
-		return location + separator + FormParameter + "=" + GstreamerFormName
+		return location + separator + FormParameter + "=" + GStreamerFormName
 	case Libavformat:
 		return location + separator + FormParameter + "=" + ffmpegFormName
 	case Script:
@@ -45,7 +45,7 @@ func IdentifyRecipient(request *transport.Request) Kind {
 	switch name, _ := inbound.FindQueryValue(request.Query, FormParameter); name {
 	case ChromiumFormName:
 		return Chromium
-	case GstreamerFormName:
+	case GStreamerFormName:
 		return GStreamer
 	case ffmpegFormName:
 		return Libavformat

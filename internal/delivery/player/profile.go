@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/segrelay/segrelay/internal/delivery/ladder"
-	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
@@ -51,12 +50,15 @@ func CanFailOver(request *transport.Request) bool {
 	return kind == Standard || kind == Script
 }
 
-// CanSteer is false if Shaka Player could not tell the two pathways apart: it bans a failed one by a
+// HaveDistinctHosts is false if Shaka Player could not tell the pathways to two URLs apart: it bans a failed one by a
 // substring match of its host name, without the port.
-func CanSteer(request *transport.Request, backup routing.Edge) bool {
-	backupURL, err := url.Parse(backup.URL)
-	homeHost := (&url.URL{Host: request.Host}).Hostname()
-	return err == nil && !strings.Contains(homeHost, backupURL.Hostname()) && !strings.Contains(backupURL.Hostname(), homeHost)
+func HaveDistinctHosts(firstURL, secondURL string) bool {
+	first, firstError := url.Parse(firstURL)
+	second, secondError := url.Parse(secondURL)
+	if firstError != nil || secondError != nil {
+		return false
+	}
+	return !strings.Contains(first.Hostname(), second.Hostname()) && !strings.Contains(second.Hostname(), first.Hostname())
 }
 
 // IsSingleVariant is true for the players that do not change the variant after an error.

@@ -42,6 +42,7 @@ const (
 	ReasonSessionLimit
 	ReasonRenditionStopped
 	ReasonLacksRules
+	ReasonMisdirected
 	reasonCount
 )
 
@@ -95,6 +96,7 @@ func describeReasons() [reasonCount]reasonDescription {
 		ReasonHintWithdrawn:    {"hint-withdrawn", http.StatusNotFound, "no such part; the stream has continued with another one", 0, 0, nil},
 		ReasonInvalidLatency:   {"invalid-latency", http.StatusBadRequest, "expected latency=low or latency=normal", 0, 0, nil},
 		ReasonLacksRules:       {"lacks-rules", unavailable, "this node cannot enforce the access rules of this stream", 0, 0, nil},
+		ReasonMisdirected:      {"misdirected", http.StatusMisdirectedRequest, "this host name belongs to another edge; open a connection for it", 0, 0, nil},
 		ReasonCDNRate:          {"cdn-rate", unavailable, "the caches fetch more than cdn.copies times the stream's rate", 1, 3, nil},
 	}
 }

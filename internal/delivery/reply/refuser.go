@@ -89,7 +89,7 @@ func (r *Refuser) RefuseWithBacklog(request *transport.Request, seconds int, now
 // refuseWith is refuse with a response that the caller has built.
 func (r *Refuser) refuseWith(request *transport.Request, cause Reason, response *transport.Response, now time.Time) transport.Result {
 	r.CountRefusal(cause)
-	isUrgent := slices.Contains([]Reason{ReasonSwitchHeld, ReasonStepDown, ReasonIsolated, ReasonReserveFull, ReasonHintWithdrawn, ReasonRenditionStopped}, cause)
+	isUrgent := slices.Contains([]Reason{ReasonSwitchHeld, ReasonStepDown, ReasonIsolated, ReasonReserveFull, ReasonHintWithdrawn, ReasonRenditionStopped, ReasonMisdirected}, cause)
 	delay := ErrorDelay
 	if !r.floodLimiter.AllowN(now, 1) && r.isConstrained() {
 		delay = floodErrorDelay

@@ -25,6 +25,10 @@ const (
 	redirectPeriod, reloadMargin = 8 * time.Second, 2 * time.Second
 	// backupTimeout is how long a drain waits for a healthy edge. The report of one that has just started lags.
 	backupTimeout = 2 * time.Second
+	// handoverTime covers the delay of the reports and a steering request that another edge has sent here until then.
+	handoverTime = 3 * time.Second
+	// replacementTime adds the further steering requests with which a player moves to a replacement.
+	replacementTime = handoverTime + 2*steeringTTL*time.Second
 	// maxReloadIntervalMultiple bounds the time between a player's reloads, in target durations.
 	maxReloadIntervalMultiple = 4
 )
@@ -41,6 +45,10 @@ type DrainState struct {
 func (s *Stage) Drain(ctx context.Context) {
 	s.DrainState.HasStarted.Store(true)
 	s.Catalog.Store.Notify()
+	s.edgeFailed.Notify()
+	if s.hasReplacement.Load() { // Any edge may just have chosen this one as a standby.
+		s.DrainState.requireUntil(time.Now().Add(replacementTime))
+	}
 	ticker := time.NewTicker(admission.TickInterval)
 	defer ticker.Stop()
 	backupFoundAt, backupMissedAt := time.Now(), time.Now()
@@ -130,7 +138,8 @@ func (s *Stage) drainWithoutRoom(request *transport.Request, t *inbound.Target, 
 		t.Session.Release(now)
 		return reply.Respond(s.adaptDrainRedirect(request, s.redirectToCDN(request, t), sessiontoken.ReadClaims(t.Token).Backup != 0, targetDuration, now)), true
 	}
-	if !player.CanFailOver(request) && !inbound.HasHost(s.settings.Load().SharedURL, request.Host) {
+	hasBackup := player.CanFailOver(request) && sessiontoken.ReadClaims(t.Token).Backup != 0
+	if !hasBackup && !inbound.HasHost(s.settings.Load().SharedURL, request.Host) {
 		s.DrainState.requireUntil(now.Add(maxReloadIntervalMultiple * targetDuration))
 	}
 	return transport.Result{}, false
@@ -141,7 +150,7 @@ func (s *Stage) adaptDrainRedirect(request *transport.Request, redirect *transpo
 	if player.IsBrowserScript(request) && strings.HasSuffix(request.Path, "/"+playlist.PartPlaylistName) && !s.DrainState.HasRedirectPeriodEnded.Load() {
 		s.DrainState.requireUntil(now.Add(targetDuration)) // A closed listener would move the player within a segment.
 	}
-	if player.IsBrowserScript(request) || inbound.HasHost(s.settings.Load().SharedURL, request.Host) {
+	if player.IsBrowserScript(request) && hasBackup || inbound.HasHost(s.settings.Load().SharedURL, request.Host) {
 		return redirect // The player reacts to the closed listener.
 	}
 	if hasBackup && s.DrainState.HasRedirectPeriodEnded.Load() {

@@ -132,15 +132,21 @@ func (s *Stage) DescribePathways(request *transport.Request, stream, token strin
 	options := playlist.MultivariantOptions{
 		Pathways: []playlist.Pathway{{ID: HomePathway, Prefix: inbound.GetSessionPrefix(request, stream) + token + "/"}}, ListsParts: listsParts,
 	}
+	// Steering gives a script without a backup one as soon as there is an edge for it.
+	isSteered := player.IsBrowserScript(request) && s.hasReplacement.Load() && s.IsPinned(request)
 	if backup.ID != 0 {
 		options.Pathways = append(options.Pathways, playlist.Pathway{ID: BackupPathway, Prefix: inbound.FormatSessionURL(backup, stream, token)})
-		if settings.HasContentSteering && player.CanSteer(request, backup) {
-			options.SteeringURI = options.Pathways[0].Prefix + inbound.SteeringName
-			if listsParts && player.IsBrowserScript(request) {
-				options.SteeringURI += PartSteeringQuery
-			}
-			s.setIsNotShaka(token, true)
+		isSteered = settings.HasContentSteering && player.HaveDistinctHosts("//"+request.Host, backup.URL)
+	}
+	if isSteered {
+		hasGroups := s.hasReplacement.Load() && ladder.HasAlternatePlaylist(ladder.FindMultivariant(s.Catalog.Store.Stream(stream)))
+		traits := steeringTraits{isScriptOfParts: listsParts && player.IsBrowserScript(request), hasGroups: hasGroups && player.IsBrowserScript(request)}
+		options.SteeringURI = options.Pathways[0].Prefix + inbound.SteeringName + traits.formatQuery()
+		if settings.FallbackURL != "" {
+			prefix := inbound.FormatSessionURL(routing.Edge{URL: settings.FallbackURL}, stream, token)
+			options.Pathways = append(options.Pathways, playlist.Pathway{ID: FallbackPathway, Prefix: prefix})
 		}
+		s.setIsNotShaka(token, true)
 	}
 	if settings.SharedURL != "" && !player.IsBrowserScript(request) {
 		options.Pathways[0].Prefix = inbound.FormatSessionURL(routing.Edge{URL: settings.SharedURL}, stream, token)

@@ -56,13 +56,17 @@ type Settings struct {
 	// Self is this node. OtherEdges is empty unless it is an edge.
 	Self       routing.Edge
 	OtherEdges []routing.Edge
-	Locator    routing.Locator
+	// DisabledEdges are the other edges that the cluster file disables.
+	DisabledEdges []routing.Edge
+	Locator       routing.Locator
 	// IsDisabled is true for an edge that the cluster file disables. It admits a routed join only if no other edge has room.
 	IsDisabled bool
 	// HasBackupVariants lists each variant again on another edge. HasContentSteering adds steering between the two.
 	HasBackupVariants, HasContentSteering bool
 	// SharedURL is the node's shared_url, or "".
 	SharedURL string
+	// FallbackURL is routing.fallback_url, or "".
+	FallbackURL string
 	// CDNURL is the base URL for viewers for whom no edge has room, or "".
 	CDNURL string
 }
@@ -76,7 +80,11 @@ type Stage struct {
 
 	settings                     atomic.Pointer[Settings]
 	redirects, overflows, aborts prometheus.Counter
-	// edgeFailed signals that another edge may have failed.
+	// otherHosts caches Settings.listOtherHosts.
+	otherHosts atomic.Pointer[map[string]bool]
+	// hasReplacement caches Settings.hasReplacement.
+	hasReplacement atomic.Bool
+	// edgeFailed signals that another edge may have failed, or that this one drains.
 	edgeFailed cache.Notifier
 	// steeredAt maps the routing.EdgeID of each edge whose players this one steers to the time.Time of their last request.
 	steeredAt   sync.Map
@@ -105,6 +113,8 @@ func NewStage(options Options) *Stage {
 // Configure replaces the settings. No session is affected.
 func (s *Stage) Configure(settings Settings) {
 	s.Router.SetNetwork(routing.NewNetwork(append([]routing.Edge{settings.Self}, settings.OtherEdges...)), settings.Self.Name)
+	s.otherHosts.Store(new(settings.listOtherHosts()))
+	s.hasReplacement.Store(settings.hasReplacement())
 	s.settings.Store(&settings)
 }
 

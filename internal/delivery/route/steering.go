@@ -1,8 +1,10 @@
 package route
 
 import (
+	"cmp"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -27,6 +29,8 @@ const (
 	// ShakaParameter marks the steering requests of Shaka Player after its first, which alone names no pathway. The
 	// session's own mark does not survive a restart of its edge.
 	ShakaParameter = "segrelay-shaka"
+	// groupsParameter marks those of a script whose stream has separate audio or subtitles.
+	groupsParameter = "segrelay-groups"
 	// SteeringHoldTime is how long an edge holds a steering request while the player's edge is
 	// healthy. Holding makes the requests rare and the reaction to a failure quick.
 	SteeringHoldTime = 1250 * time.Millisecond
@@ -44,42 +48,141 @@ type steeringManifest struct {
 	PathwayClones   []pathwayClone `json:"PATHWAY-CLONES,omitempty"`
 }
 
+// steeringTraits are what the query of the steering URI remembers about a player.
+type steeringTraits struct{ isScriptOfParts, isShaka, hasGroups bool }
+
+// formatQuery returns the query with its question mark, or "".
+func (t steeringTraits) formatQuery() string {
+	var query string
+	if t.isScriptOfParts {
+		query += "&" + PartSteeringQuery[1:]
+	}
+	if t.isShaka {
+		query += "&" + ShakaParameter + "=1"
+	}
+	if t.hasGroups {
+		query += "&" + groupsParameter + "=1"
+	}
+	return strings.Replace(query, "&", "?", 1)
+}
+
+// steeringRequest is a parsed request for a steering manifest.
+type steeringRequest struct {
+	*transport.Request
+	steeringTraits
+	stream, token string
+	claims        sessiontoken.Claims
+	// current is the player's pathway, which leads to the edge playingID. playsFromHere is true if that is this one.
+	current       pathway
+	playingID     routing.EdgeID
+	playsFromHere bool
+	// isFirst is true for Shaka Player's first request, which names no pathway.
+	isFirst bool
+	// canMove is false if another edge would answer 403 to the session's media and steering requests.
+	canMove bool
+}
+
+func (s *Stage) parseSteeringRequest(request *transport.Request, stream, token string, now time.Time) steeringRequest {
+	pathwayID, hasPathway := inbound.FindQueryValue(request.Query, "_HLS_pathway")
+	_, isMarked := inbound.FindQueryValue(request.Query, ShakaParameter)
+	r := steeringRequest{
+		Request: request, stream: stream, token: token, claims: sessiontoken.ReadClaims(token), current: parsePathway(pathwayID),
+		isFirst: !hasPathway, canMove: s.Authorizer.CanMoveSession(stream, token, now),
+	}
+	r.isShaka = (isMarked || !hasPathway) && player.IsBrowserScript(request)
+	r.isScriptOfParts = inbound.FormatLatencyQuery(request) == PartSteeringQuery
+	_, r.hasGroups = inbound.FindQueryValue(request.Query, groupsParameter)
+	r.playingID = r.current.getEdgeID(r.claims)
+	r.playsFromHere = r.playingID == s.Router.GetSelf().ID
+	return r
+}
+
+// steeringDecision is the content of a steering manifest. An absent edge is the zero value.
+type steeringDecision struct {
+	// alternative is the player's other edge. isMove tells the player to play from it.
+	alternative routing.Edge
+	isMove      bool
+	// standby follows alternative when the player leaves a failed edge.
+	standby routing.Edge
+	// failedID is an edge that the manifest omits.
+	failedID routing.EdgeID
+	// server answers the next request, after ttl seconds.
+	server routing.Edge
+	ttl    float64
+}
+
 // ServeSteering tells a player which of its two edges to use. The home edge answers the first
 // request, which Shaka Player waits for. Later requests go to the edge that the player does not play
 // from, which can still answer when the other one fails. A player moves when its edge fails, and back when its zone has room again.
 func (s *Stage) ServeSteering(request *transport.Request, stream, token string, now time.Time) transport.Result {
-	claims := sessiontoken.ReadClaims(token)
-	isHome := claims.Home == s.Router.GetSelf().ID
-	otherID := claims.Home
-	if isHome {
-		otherID = claims.Backup
-	}
-	pathwayID, hasPathway := inbound.FindQueryValue(request.Query, "_HLS_pathway")
-	if !hasPathway {
+	r := s.parseSteeringRequest(request, stream, token, now)
+	if r.isFirst {
 		s.setIsNotShaka(token, false)
 	}
-	_, isShaka := inbound.FindQueryValue(request.Query, ShakaParameter)
-	isShaka = (isShaka || !hasPathway) && player.IsBrowserScript(request)
-	current := parsePathway(pathwayID)
-	playsFromHere := isHome != current.isBackup
-	changed := s.edgeFailed.Changed()
-	isHealthy := s.findUnhealthyReason() == 0
-	servingID := s.Router.RecordSteering(sessiontoken.ComputeKey(token), otherID, now)
-	hasCurrentReports := !s.Router.WasCutOff()
+	decision, hold := steeringDecision{}, transport.Result{}
+	if s.IsDraining() {
+		decision, hold = s.decideWhileDraining(&r, now)
+	} else {
+		decision, hold = s.decideSteering(&r, now)
+	}
+	if !hold.Deadline.IsZero() {
+		return hold
+	}
+	if isSelf := decision.server.ID == s.Router.GetSelf().ID; isSelf != s.IsDraining() {
+		// A player repeats a failed steering request at the same URL forever, so a drain waits for its next one.
+		// After a handover, that is the one that an edge with older reports may send back.
+		s.DrainState.requireUntil(now.Add(time.Duration(decision.ttl*float64(time.Second)) + handoverTime))
+	}
+	return reply.Respond(s.renderSteering(&r, decision, now))
+}
+
+// decideWhileDraining hands the steering over to an edge that stays, and moves the player there unless its own edge is healthy.
+// It may return a result that holds the request instead.
+func (s *Stage) decideWhileDraining(r *steeringRequest, now time.Time) (steeringDecision, transport.Result) {
+	self := s.Router.GetSelf()
+	playing, isPlayingHealthy, _ := s.Router.Find(r.playingID)
+	if isPlayingHealthy && !r.playsFromHere { // That edge chooses a standby outside its own failure domain.
+		return steeringDecision{alternative: self, server: playing, ttl: steeringTTL}, transport.Result{}
+	}
+	standby, exists := s.findStandby(r)
+	switch {
+	case exists && r.canMove:
+		if result, isHeld := s.waitForSegmentStart(r.Request, r.stream, now); isHeld {
+			return steeringDecision{}, result
+		}
+		return steeringDecision{alternative: standby, isMove: true, server: standby, ttl: steeringTTL}, transport.Result{}
+	case r.playsFromHere:
+		other, _, _ := s.Router.Find(s.GetOtherEdgeID(r.token))
+		return steeringDecision{alternative: other, server: self, ttl: steeringTTL}, transport.Result{}
+	}
+	return steeringDecision{alternative: self, server: self, ttl: steeringTTL}, transport.Result{}
+}
+
+// decideSteering is decideWhileDraining for an edge that stays.
+func (s *Stage) decideSteering(r *steeringRequest, now time.Time) (steeringDecision, transport.Result) {
+	self, changed, otherID := s.Router.GetSelf(), s.edgeFailed.Changed(), r.playingID
+	isHome, isListed := self.ID == r.claims.Home, self.ID == r.claims.Home || self.ID == r.claims.Backup
+	if r.playsFromHere {
+		standby, _ := s.findStandby(r)
+		otherID = cmp.Or(standby.ID, s.GetOtherEdgeID(r.token))
+	} else if !isListed && !r.current.isFallback {
+		s.Catalog.Source.Follow(r.stream) // WarmBackup knows only the edges in the token.
+	}
+	isHealthy, hasCurrentReports := s.findUnhealthyReason() == 0, !s.Router.WasCutOff()
+	servingID := s.Router.RecordSteering(sessiontoken.ComputeKey(r.token), otherID, now)
 	other, isOtherHealthy, exists := s.Router.Find(otherID)
-	isScriptOfParts := inbound.FormatLatencyQuery(request) == PartSteeringQuery
 	// A buffer of parts does not outlast both the watchdog's timeout and the delay of the reports.
-	hasOtherExited := isScriptOfParts && exists && s.Prober.ExtendProbe(other.URL, ExtendedHoldTime).HasExited()
+	hasOtherExited := r.isScriptOfParts && exists && s.Prober.ExtendProbe(other.URL, ExtendedHoldTime).HasExited()
 	isOtherHealthy = isOtherHealthy && !hasOtherExited
 	isOtherDown := func() bool {
 		// video.js waits for a move after a failure, even if its edge has restarted since its last steering request.
 		return hasOtherExited || s.Prober.HasRestarted(other.URL, steeringTTL*time.Second) ||
 			hasCurrentReports && (s.isEdgeDown(otherID) || s.isEdgeDown(servingID))
 	}
-	// The other edge would answer 403 to the media and the steering requests of a session that cannot move.
-	canMove := s.Authorizer.CanMoveSession(stream, token, now)
-	prefersSelf := playsFromHere && !canMove || isHealthy && (playsFromHere || isOtherDown())
-	isReturning := isHealthy && canMove && !prefersSelf && s.Router.ShouldSteerHere(claims.Zone, otherID)
+	prefersSelf := r.playsFromHere && !r.canMove || isHealthy && (r.playsFromHere || isOtherDown())
+	ownPathway, _ := s.findPathway(r, self)
+	leavesFallback := r.current.isFallback && !ownPathway.isFallback && s.Router.GetOwnLoad().JoinRoom > 0
+	isReturning := isHealthy && r.canMove && !prefersSelf && (leavesFallback || s.Router.ShouldSteerHere(r.claims.Zone, otherID))
 	holdTime := SteeringHoldTime
 	serving, isServingHealthy, isKnown := s.Router.Find(servingID)
 	if !isOtherHealthy || !isServingHealthy {
@@ -87,62 +190,108 @@ func (s *Stage) ServeSteering(request *transport.Request, stream, token string, 
 	}
 	// Just after a move, video.js may exclude its new pathway for one TTL. An immediate answer would fall within that
 	// time and return it to the failed edge. See journal/bugs/players/n320-videojs-stops-its-audio-loader.md.
-	hasLeftFailedEdge := isScriptOfParts && hasPathway && !isShaka && playsFromHere && exists && !isOtherHealthy
-	if deadline := request.ReceivedAt.Add(holdTime); isHealthy && (!prefersSelf || hasLeftFailedEdge) && now.Before(deadline) {
-		return transport.Result{Wait: changed, Deadline: deadline}
+	mayExcludePathway := r.isScriptOfParts && !r.isFirst && !r.isShaka
+	hasLeftFailedEdge := mayExcludePathway && r.playsFromHere && exists && !isOtherHealthy
+	if deadline := r.ReceivedAt.Add(holdTime); isHealthy && (!prefersSelf || hasLeftFailedEdge) && now.Before(deadline) {
+		return steeringDecision{}, transport.Result{Wait: changed, Deadline: deadline}
 	}
 	// Waiting for the check's result would cost the player another TTL.
 	if isReportedDown := hasCurrentReports && isKnown && !isServingHealthy; isHealthy && !prefersSelf && isReportedDown {
 		prefersSelf = s.getProbe(serving.URL).IsOverdue()
 	}
 	s.steeredAt.Store(otherID, now)
-	hasShortTTL := isScriptOfParts && request.WaitCount > 0
-	if prefersSelf && !playsFromHere && exists && s.getProbe(other.URL).IsDraining {
-		if hasShortTTL && !isAwaitingSegmentStart(request) {
+	hasShortTTL := r.isScriptOfParts && r.WaitCount > 0
+	if prefersSelf && !r.playsFromHere && exists && s.getProbe(other.URL).IsDraining {
+		if hasShortTTL && !isAwaitingSegmentStart(r.Request) {
 			prefersSelf = false // The rest of this hold may end before a segment starts, and the next request has a whole one.
-		} else if result, isHeld := s.waitForSegmentStart(request, stream, now); isHeld {
-			return result
+		} else if result, isHeld := s.waitForSegmentStart(r.Request, r.stream, now); isHeld {
+			return steeringDecision{}, result
 		}
 	}
 
-	if prefersSelf && !playsFromHere && player.IsBrowserScript(request) {
-		s.Steered.Add(token)
+	decision := steeringDecision{alternative: self, isMove: (prefersSelf || isReturning) != r.playsFromHere, server: self, ttl: steeringTTL}
+	if r.playsFromHere {
+		decision.alternative = other
 	}
-	manifest := steeringManifest{Version: 1, TTL: steeringTTL}
-	prefersBackup := isHome != (prefersSelf || isReturning)
+	// A player may ignore a return while it penalizes the pathway, so this edge steers until the player has moved.
+	if !prefersSelf {
+		if listed, exists := s.findListedStandby(r); exists && !isListed && !decision.isMove && s.Router.CanTakeOver(listed.ID) {
+			decision.alternative, decision.server = listed, listed // Only that edge can return the player to its zone.
+		} else if hasShortTTL {
+			decision.ttl = partSteeringTTL
+		}
+		return decision, transport.Result{}
+	}
+	if decision.isMove && player.IsBrowserScript(r.Request) {
+		s.Steered.Add(r.token)
+	}
+	if decision.isMove && !isOtherHealthy {
+		decision.standby, _ = s.findStandby(r)
+	}
+	switch isOtherUp := isOtherHealthy || exists && isHome && !hasOtherExited && !s.isEdgeDown(otherID); {
+	case r.canMove && decision.standby.ID != 0:
+		decision.server = decision.standby
+	case r.canMove && isOtherUp:
+		decision.server = other
+	default:
+		decision.ttl = singleEdgeTTL
+	}
 	// Shaka Player avoids a host for 60 s after an error, and uses any other listed pathway instead, even a failed one. If none is
 	// left, it returns to the home pathway. Other players need the other edge, in case it returns before their next request.
-	listsOnlySelf := isHome && prefersSelf && isShaka && (hasOtherExited || hasCurrentReports && s.isEdgeDown(otherID))
-	for _, listed := range listPathways(current, prefersBackup, exists && player.IsBrowserScript(request), now.Sub(claims.IssuedAt)) {
-		edge := other
-		if listed.isBackup != isHome {
-			edge = s.settings.Load().Self
-		} else if listsOnlySelf {
+	if r.isShaka && (isHome || decision.standby.ID != 0) && (hasOtherExited || hasCurrentReports && s.isEdgeDown(otherID)) {
+		decision.failedID = otherID
+	}
+	return decision, transport.Result{}
+}
+
+// orderPathways returns the PATHWAY-PRIORITY for decision. It may repeat a pathway.
+func (s *Stage) orderPathways(r *steeringRequest, decision steeringDecision, now time.Time) []pathway {
+	pathways := []pathway{r.current}
+	if decision.alternative.ID != 0 {
+		alternative, exists := s.findPathway(r, decision.alternative)
+		if !exists { // The request has reached this edge under the name of another, as after a takeover of its address.
+			alternative = pathway{isBackup: !r.current.isBackup}
+		}
+		pathways = listPathways(r.current, alternative, decision.isMove, player.IsBrowserScript(r.Request), now.Sub(r.claims.IssuedAt))
+		if decision.isMove && alternative.isClone() && s.needsAliases(r) && !r.current.isFallback {
+			pathways = slices.Insert(pathways, len(pathways)-1, r.current.getAlias())
+		}
+	}
+	if standby, _ := s.findPathway(r, decision.standby); decision.standby.ID != 0 {
+		pathways = slices.Insert(pathways, len(pathways)-1, standby)
+	}
+	if s.settings.Load().FallbackURL != "" { // It remains if the standby crashes, which ends the steering.
+		pathways = append(pathways, pathway{isFallback: true})
+	}
+	return pathways
+}
+
+// needsAliases reports whether r may be from a video.js that can take a replacement. See pathway.getAlias.
+func (s *Stage) needsAliases(r *steeringRequest) bool {
+	return player.IsBrowserScript(r.Request) && !r.isShaka && !r.hasGroups && s.hasReplacement.Load()
+}
+
+func (s *Stage) renderSteering(r *steeringRequest, decision steeringDecision, now time.Time) *transport.Response {
+	manifest := steeringManifest{Version: 1, TTL: decision.ttl}
+	defineClone := func(clone pathway, edge routing.Edge) {
+		if described := clone.describeClone(edge.URL); clone.isClone() && !slices.Contains(manifest.PathwayClones, described) {
+			manifest.PathwayClones = append(manifest.PathwayClones, described)
+		}
+	}
+	for _, listed := range s.orderPathways(r, decision, now) {
+		edge, _, exists := s.Router.Find(listed.getEdgeID(r.claims))
+		isUnusable := exists && edge.ID == decision.failedID || !exists && listed.isClone()
+		if isUnusable || slices.Contains(manifest.PathwayPriority, listed.String()) {
 			continue
 		}
-		if manifest.PathwayPriority = append(manifest.PathwayPriority, listed.String()); listed.cloneNumber != 0 {
-			manifest.PathwayClones = append(manifest.PathwayClones, listed.describeClone(edge.URL))
+		manifest.PathwayPriority = append(manifest.PathwayPriority, listed.String())
+		if defineClone(listed, edge); exists && s.needsAliases(r) {
+			defineClone(listed.getAlias(), edge)
 		}
 	}
-	nextServer := s.settings.Load().Self
-	// A player may ignore a return while it penalizes the pathway, so this edge steers until the player has moved.
-	if prefersSelf {
-		if canMove && (isOtherHealthy || exists && isHome && !hasOtherExited && !s.isEdgeDown(otherID)) {
-			nextServer = other
-		} else {
-			manifest.TTL = singleEdgeTTL
-		}
-	}
-	reloadQuery := inbound.FormatLatencyQuery(request)
-	if isShaka {
-		reloadQuery = "?" + strings.TrimLeft(reloadQuery+"&"+ShakaParameter+"=1", "?&")
-	}
-	manifest.ReloadURI = inbound.FormatSessionURL(nextServer, stream, token) + inbound.SteeringName + reloadQuery
-	if hasShortTTL && !prefersSelf {
-		manifest.TTL = partSteeringTTL
-	}
+	manifest.ReloadURI = inbound.FormatSessionURL(decision.server, r.stream, r.token) + inbound.SteeringName + r.formatQuery()
 	body, _ := json.Marshal(manifest) // The manifest has only types that always encode.
-	return reply.Respond(reply.NewResponse(http.StatusOK, "application/json", "no-store", body))
+	return reply.NewResponse(http.StatusOK, "application/json", "no-store", body)
 }
 
 // checkSteeredEdges starts the direct checks that the next steering requests will need.

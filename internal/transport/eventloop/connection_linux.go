@@ -45,6 +45,7 @@ type connection struct {
 	fd          int // -1 after close.
 	id          int32
 	peerAddress netip.Addr
+	serverName  string
 	untrack     func()
 	path        pathState
 	// tls is nil without TLS, and until the ClientHello is read, so that a silent client costs no stack.

@@ -23,6 +23,7 @@ func (c *connection) StartRequest(e *exchange.Exchange) {
 	}
 	e.Connection = c
 	e.Request.PeerAddress, e.Request.RoundTripTime = c.peerAddress, c.path.MinRoundTripTime
+	e.Request.ServerName = c.serverName
 	e.Request.ReceivedAt = cmp.Or(c.inputArrivedAt, c.loop.now)
 	c.exchanges = append(c.exchanges, e)
 	c.isBetweenRequests = false

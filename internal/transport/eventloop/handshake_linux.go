@@ -48,6 +48,7 @@ func (c *connection) continueHandshake() error {
 	default:
 		setProtocol(c, http1.New(c, &loop.output))
 	}
+	c.serverName = c.tls.GetServerName()
 	c.tls.ListState(&c.sendState, &c.receiveState)
 	return nil
 }

@@ -118,6 +118,9 @@ func (e *Engine) ServeHTTP(writer http.ResponseWriter, source *http.Request) {
 		ReceivedAt:     now,
 	}
 	request.FetchDestination = source.Header.Get("Sec-Fetch-Dest")
+	if source.TLS != nil {
+		request.ServerName = source.TLS.ServerName
+	}
 	if peer, err := netip.ParseAddrPort(source.RemoteAddr); err == nil {
 		request.PeerAddress = peer.Addr().Unmap().WithZone("")
 	}

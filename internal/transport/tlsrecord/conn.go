@@ -126,6 +126,9 @@ func (c *Conn) ListState(sendState, receiveState *prefetch.List) {
 	}
 }
 
+// GetServerName returns the name in the ClientHello, or "".
+func (c *Conn) GetServerName() string { return c.tls.ConnectionState().ServerName }
+
 // GetApplicationProtocol returns the result of ALPN.
 func (c *Conn) GetApplicationProtocol() string { return c.tls.ConnectionState().NegotiatedProtocol }
 

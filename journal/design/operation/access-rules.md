@@ -46,6 +46,8 @@ One live upgrade from cf66230, with two origins, a shield, two edges, ffmpeg as 
 | The edges, and then the shield | 200, 200 | Fails: requires a JWT for other streams |
 | One origin too | 401, 200 | Succeeds |
 
+Twenty verified viewers with a JWT played through a second such upgrade without a stall or an error.
+
 ## What remains
 
 - The leak lasts until the path from an origin to the edge is upgraded, and while both origins have outdated files. `status --check` fails in both cases.

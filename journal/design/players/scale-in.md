@@ -17,6 +17,9 @@ Shrinking from 900 to 20 edges would do that to 96% of the sessions. The steerin
 | With aliases, and audio groups named after their pathways | 0.1 | Not affected | 0.1 | Ends |
 | **With a third pathway under a shared name** | 0.1 | 0.1 | 0.1 | 0.1 |
 
+In the last row, hls.js and video.js still use clones unless the audio is separate. With edges on one port, the repeated crashes and hangs of `TestPlayersSurviveRepeatedEdgeFailures` froze no player for more than 0.1 s.
+Neither did one rolling upgrade of five such edges from cf66230, under two of each default player. A scale-in of a stream with parts was not run.
+
 Edge names that keep resolving to a healthy edge were not built: they need a DNS server that knows every former edge. They would need no steering, so they remain the only candidate for native players and for a fleet without content steering.
 
 The shared name alone would serve all three. Clones stay because they need no configuration, and keep a viewer on an edge that was chosen for its zone and room, with a standby that detects its failure.

@@ -1,6 +1,6 @@
 # A reused connection does not answer for another edge
 
-> A request for another edge's host gets 421 if its TLS connection was opened for a different name. Chromium then reaches both edges behind one address, and all 8 joins of two edges of 4 are admitted.
+> A request for another edge's host gets 421 if its TLS connection was opened for a different name. Chromium then reaches both edges behind one address, and two edges of 4 viewers admit 8 joins instead of 4.
 
 Behind a proxy that routes by the TLS server name, Chromium reused its HTTP/2 connection to one edge for the other's name, as RFC 9113 permits. A redirected join came back to the full edge and was refused.
 

@@ -14,6 +14,13 @@ const (
 	digestByteRate, minEdgeByteRate, maxEdgeByteRate = 72_000, 1200, 8000
 	// sampleInterval is how long a child keeps the same sample of a large zone.
 	sampleInterval = 2 * time.Second
+
+	// If a quarter of a node's children, and at least minLateChildCount, have reported later than SilenceTimeout within
+	// overloadRetention, they share a lack of CPU time. Removing and adding them on every node would add to it, so
+	// overloadedTimeout then applies.
+	minLateChildCount, overloadRetention, overloadedTimeout = 4, 10 * time.Second, 4 * SilenceTimeout
+	// silenceMargin is subtracted from a timeout. Reports arrive just before an Update, so it would last one more interval.
+	silenceMargin = ExchangeInterval / 2
 )
 
 var errEdgeReportsOthers = errors.New("an edge may report only itself")
@@ -29,6 +36,8 @@ type Child struct {
 	zones      map[zoneKey]zoneFigures
 	isParent   bool
 	reportedAt time.Time
+	// lateAt is the time of the last report that came after SilenceTimeout, while this node was running.
+	lateAt time.Time
 	// Until isExpired, the table uses members. After that only the deficits in zones count.
 	isExpired, isClosed bool
 
@@ -97,6 +106,9 @@ func (c *Child) ReceiveReport(message []byte, now time.Time) (isUrgent bool, err
 	if c.table.firstReportAt.IsZero() {
 		c.table.firstReportAt = now
 	}
+	if now.Sub(c.reportedAt) > SilenceTimeout-silenceMargin && c.reportedAt.After(c.table.resumedAt) && c.table.isRunning(now) {
+		c.lateAt = now
+	}
 	c.members, c.isParent, c.reportedAt, c.isExpired = members, flags&flagIsParent != 0, now, false
 	return c.markChanges(previous) || isUrgent, nil
 }
@@ -134,18 +146,34 @@ func (c *Child) Close(isCrash bool, now time.Time) (isUrgent bool) {
 
 // expireChildren applies SilenceTimeout and DeficitTimeout. The caller holds t.mu.
 func (t *Table) expireChildren(now time.Time) {
+	timeout := t.chooseSilenceTimeout(now)
 	t.subscriberCount = 0
 	t.children = slices.DeleteFunc(t.children, func(c *Child) bool {
-		// Reports arrive just before an Update, so without the margin the timeout would last one more interval.
-		if !c.isExpired && now.Sub(c.reportedAt) > SilenceTimeout-ExchangeInterval/2 {
+		if !c.isExpired && now.Sub(c.reportedAt) > timeout-silenceMargin {
 			c.isExpired = true
 			c.markChanges(c.members)
 		}
 		if c.isEdge && c.isParent && !c.isExpired {
 			t.subscriberCount++
 		}
-		return c.isClosed && now.Sub(c.reportedAt) > DeficitTimeout
+		return c.isClosed && c.isExpired && now.Sub(c.reportedAt) > DeficitTimeout
 	})
+}
+
+func (t *Table) chooseSilenceTimeout(now time.Time) time.Duration {
+	lateCount, reportingCount := 0, 0
+	for _, c := range t.children {
+		if now.Sub(c.lateAt) < overloadRetention {
+			lateCount++
+		}
+		if now.Sub(c.reportedAt) < overloadRetention {
+			reportingCount++
+		}
+	}
+	if lateCount >= max(minLateChildCount, reportingCount/4) {
+		return overloadedTimeout
+	}
+	return SilenceTimeout
 }
 
 // addFigures adds the child's figures of one zone to zone.

@@ -144,7 +144,7 @@ func (t *Table) Update(now time.Time) {
 	}
 	if now.Before(t.updatedAt) {
 		now = t.updatedAt
-	} else if now.Sub(t.updatedAt) > SilenceTimeout/2 {
+	} else if !t.isRunning(now) {
 		t.resumedAt = now
 	}
 	// Messages from the time of this node's own pause are still in its sockets.
@@ -167,6 +167,9 @@ func (t *Table) Update(now time.Time) {
 	})
 	t.view.zones = t.mergeZones(previousView.zones, now)
 }
+
+// isRunning is false between the end of a pause of this node and the next Update.
+func (t *Table) isRunning(now time.Time) bool { return now.Sub(t.updatedAt) <= SilenceTimeout/2 }
 
 // GetView calls Update and returns its result.
 func (t *Table) GetView(now time.Time) *View {

@@ -187,6 +187,39 @@ func TestEveryEdgeLearnsOfACrashAtOnceAndOfAHangAfterTheTimeout(t *testing.T) {
 	testutil.Must(t, tree.checkHealth(tree.edges))
 }
 
+// runPauses lets edges alternate between a pause of 1.5 s and 250 ms of work. It returns the number of pauses at whose end the last edge
+// of the tree counted the first of them as down.
+func (t *testTree) runPauses(edges []*testNode, pauseCount int) (downCount int) {
+	for range pauseCount {
+		for _, edge := range edges {
+			t.Hang(&edge.Node)
+		}
+		t.Run(1500 * time.Millisecond)
+		if load, _ := t.edges[len(t.edges)-1].table.GetView(t.Now).GetLoad(edges[0].id); !load.IsHealthy {
+			downCount++
+		}
+		for _, edge := range edges {
+			t.Resume(&edge.Node)
+		}
+		t.Run(loadtable.ExchangeInterval)
+	}
+	return downCount
+}
+
+func TestEdgesThatAreAllLateAreRemovedOnceButOneAloneEveryTime(t *testing.T) {
+	tree := newTestTree(config.TierSizes{Origins: 2, Regionals: 4, Edges: 60}, 1)
+	if actual := tree.runPauses(tree.edges[:1], 8); actual != 8 {
+		t.Errorf("expected one edge to be down in each of 8 pauses, got %d", actual)
+	}
+	if actual := tree.runPauses(tree.edges[:50], 8); actual != 1 {
+		t.Errorf("expected 50 edges to be down only in their first pause, got %d", actual)
+	}
+	tree.Run(10 * time.Second)
+	if actual := tree.runPauses(tree.edges[:1], 1); actual != 1 {
+		t.Error("expected the usual timeout after the overload")
+	}
+}
+
 func TestEdgeThatRestartsWithAnEarlierClockBecomesHealthy(t *testing.T) {
 	tree := newTestTree(config.TierSizes{Origins: 2, Regionals: 2, Edges: 4}, 1)
 	tree.edges[0].clockOffset = -time.Hour

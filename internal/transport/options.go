@@ -52,7 +52,7 @@ type Options struct {
 	// HeaderTimeout bounds the TLS handshake and the receipt of a request header. Default 10 s.
 	HeaderTimeout time.Duration
 	// MaxHandshakeDelay bounds the wait of a TLS handshake for the CPU, after which EngineEpoll closes the connection.
-	// HeaderTimeout applies instead while new connections belong to viewers from other edges. Default 30 s.
+	// A client that retries, and any while new connections belong to viewers from other edges, waits HeaderTimeout longer. Default 30 s.
 	MaxHandshakeDelay time.Duration
 	// IdleTimeout closes a connection that has no request in progress. Default 60 s.
 	IdleTimeout time.Duration

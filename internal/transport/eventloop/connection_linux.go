@@ -91,6 +91,8 @@ type connection struct {
 	hasSession bool
 	// isUnknown lasts until the first result, unless the connection came from a viewer's address.
 	isUnknown bool
+	// isFirstAttempt is true unless a client at its address has just been served, refused or closed.
+	isFirstAttempt bool
 	// setupTurnCount counts the turns up to maxSetupTurnCount.
 	setupTurnCount int
 	// isTurnRequested is set for work that needs neither input nor a writable socket.

@@ -31,8 +31,9 @@ type Engine struct {
 	maxLoopCount       int
 	connectionsPerLoop int64
 	pacer              scheduler.Pacer
-	returning, refused *addressSet
-	listenerFD         int
+	// These hold the addresses of viewers, of refused clients, and of those whose handshakes were closed.
+	returning, refused, closed *addressSet
+	listenerFD                 int
 	// distantAlgorithm is the result of prepareCongestionControl, or "" to change nothing.
 	distantAlgorithm string
 
@@ -50,7 +51,7 @@ type Engine struct {
 // Start serves a duplicate of listener's socket. The caller still owns listener.
 func Start(listener net.Listener, options *transport.Options) (*Engine, error) {
 	e := &Engine{options: options, maxLoopCount: runtime.GOMAXPROCS(0), connectionsPerLoop: plainConnectionsPerLoop}
-	e.returning, e.refused = newAddressSet(), newAddressSet()
+	e.returning, e.refused, e.closed = newAddressSet(), newAddressSet(), newAddressSet()
 	if options.TLS != nil {
 		e.connectionsPerLoop = tlsConnectionsPerLoop
 		e.tlsConfig = tlsrecord.NewConfig(options.TLS)

@@ -15,10 +15,16 @@ func (c *connection) scheduleHandshake() {
 		if c.class == scheduler.ClassRefused {
 			loop.engine.refused.addAddress(c.peerAddress) // The next attempt is a retry too.
 		}
+		if c.class == scheduler.ClassJoining && !c.isFirstAttempt {
+			loop.engine.closed.addAddress(c.peerAddress)
+		}
 		c.close() // The handshake cannot finish, so it is not worth a key exchange.
 	case c.hasInput && !c.task.IsQueued():
 		c.markIdle(loop.options.MaxHandshakeDelay + loop.options.HeaderTimeout) // This wait is the server's.
-		loop.queue.Push(&c.task, scheduler.PrioritizeHandshake(c.class, loop.now, c.path.MinRoundTripTime))
+		loop.queue.Push(&c.task, loop.queue.PrioritizeHandshake(c.class, loop.now, c.path.MinRoundTripTime, loop.options.HeaderTimeout/2))
+		if c.isFirstAttempt {
+			loop.firstAttempts = append(loop.firstAttempts, queuedHandshake{c, loop.now})
+		}
 	}
 }
 

@@ -1,9 +1,10 @@
 package eventloop
 
-import "github.com/segrelay/segrelay/internal/transport/scheduler"
+import "time"
 
 // A join cannot be refused before its handshake, which costs as much CPU as seconds of playback. A connection whose handshake
-// the CPU cannot afford in time is closed instead, unless it is likely to be that of a viewer from a failed edge.
+// the CPU cannot afford in time is closed instead, unless it is likely to be that of a viewer from a failed edge. The client's next
+// connection waits for its turn: many clients retry at once, and closing them again and again would cost more than it saves.
 const (
 	// arrivalSampleCount is the number of new connections over which eventLoop.watchingShare is averaged.
 	arrivalSampleCount = 16
@@ -18,23 +19,27 @@ func (l *eventLoop) recordArrival(hasSession bool) {
 	}
 }
 
-// closeOverdueHandshakes closes the connections whose handshakes have been queued for too long.
+// queuedHandshake is an entry of eventLoop.firstAttempts.
+type queuedHandshake struct {
+	connection *connection
+	queuedAt   time.Time
+}
+
+// closeOverdueHandshakes closes the first attempts that have been queued for Options.MaxHandshakeDelay.
 func (l *eventLoop) closeOverdueHandshakes() {
-	maxDelay := l.options.MaxHandshakeDelay
-	if l.watchingShare >= minWatchingShare {
-		maxDelay = max(maxDelay, l.options.HeaderTimeout)
-	}
-	for _, class := range [...]scheduler.Class{scheduler.ClassHandshake, scheduler.ClassRefused} {
-		for range acceptsPerTurn {
-			if l.queue.MeasureDelay(class, l.now) <= maxDelay {
-				break
-			}
-			c := l.queue.Peek(class).Runner.(*connection)
-			if !c.awaitsClientHello() {
-				break
-			}
+	for closedCount := 0; len(l.firstAttempts) > 0 && closedCount < acceptsPerTurn; {
+		first := l.firstAttempts[0]
+		c := first.connection
+		isQueued := c.fd >= 0 && c.awaitsClientHello()
+		if isQueued && l.now.Sub(first.queuedAt) <= l.options.MaxHandshakeDelay {
+			return
+		}
+		l.firstAttempts[0], l.firstAttempts = queuedHandshake{}, l.firstAttempts[1:]
+		if isQueued && l.watchingShare < minWatchingShare {
 			l.counters.ClosedHandshakes.Add(1)
+			l.engine.closed.addAddress(c.peerAddress)
 			c.close()
+			closedCount++
 		}
 	}
 }

@@ -93,6 +93,8 @@ type eventLoop struct {
 	isDraining bool
 	// watchingShare of the latest new connections had a session at their first request.
 	watchingShare float64
+	// firstAttempts lists the handshakes that closeOverdueHandshakes may close, the oldest first.
+	firstAttempts []queuedHandshake
 	// hasEndedMedia is true if the present turn has written the end of a segment or part.
 	hasEndedMedia bool
 
@@ -381,6 +383,7 @@ func (l *eventLoop) addConnection(fd int, isOverLimit bool) {
 		c.class = scheduler.ClassRefused
 	}
 	c.isUnknown = !c.class.HasSession()
+	c.isFirstAttempt = c.class == scheduler.ClassJoining && !l.engine.closed.takeAddress(c.peerAddress)
 	c.samplePath()
 	if err := l.poller.Add(fd, id); err != nil {
 		l.options.Logger.Warn("adding a viewer's socket to epoll failed", "error", err)

@@ -56,13 +56,18 @@ func estimateTransferTime(byteCount int, path transport.Path) time.Duration {
 
 // PrioritizeHandshake returns the priority of the handshake of a connection of class, which arrives at now.
 //
-// A viewer who reconnects follows the responses that are ready and have a shorter path. Of the others the oldest is first.
-func PrioritizeHandshake(class Class, now time.Time, roundTripTime time.Duration) Priority {
+// A viewer who reconnects follows the responses that are ready and have a shorter path. Of the others the oldest is first, which
+// lets the largest surge finish in time. In a lasting overload that would delay every client until its
+// timeout, so the newest is first while the oldest has waited longer than maxDelay.
+func (q *Queue) PrioritizeHandshake(class Class, now time.Time, roundTripTime, maxDelay time.Duration) Priority {
 	if class.HasSession() {
 		return Priority{class, now.Add(max(deliveryHorizon-reconnectionRoundTripCount*roundTripTime, 0))}
 	}
 	if class != ClassRefused { // A client that retries must not delay a viewer from another edge.
 		class = ClassHandshake
+	}
+	if q.MeasureDelay(class, now) > maxDelay {
+		return q.prioritizeFirst(class, now)
 	}
 	return Priority{class, now}
 }
@@ -70,10 +75,15 @@ func PrioritizeHandshake(class Class, now time.Time, roundTripTime time.Duration
 // PrioritizeRequest returns the priority for reading a playing viewer's request at now. Its deadline is unknown, so
 // while the responses are late it precedes them.
 func (q *Queue) PrioritizeRequest(now time.Time) Priority {
-	if delay := q.MeasureDelay(ClassPlaying, now); delay > deliveryHorizon/4 {
-		return Priority{ClassPlaying, now.Add(-delay - 1)}
+	if q.MeasureDelay(ClassPlaying, now) > deliveryHorizon/4 {
+		return q.prioritizeFirst(ClassPlaying, now)
 	}
 	return Priority{ClassPlaying, now}
+}
+
+// prioritizeFirst returns a priority that precedes now and every queued task of class.
+func (q *Queue) prioritizeFirst(class Class, now time.Time) Priority {
+	return Priority{class, now.Add(-q.MeasureDelay(class, now) - 1)}
 }
 
 const (

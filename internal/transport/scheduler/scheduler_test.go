@@ -127,6 +127,18 @@ func TestResponsesAreOrderedBySlack(t *testing.T) {
 	}
 }
 
+func TestLastingHandshakeOverloadServesTheNewestFirst(t *testing.T) {
+	for delay, isNewestExpected := range map[time.Duration]bool{5 * time.Second: false, 6 * time.Second: true} {
+		var queue Queue
+		var oldest, newest Task
+		queue.Push(&oldest, queue.PrioritizeHandshake(ClassJoining, start, 0, 5*time.Second))
+		queue.Push(&newest, queue.PrioritizeHandshake(ClassJoining, start.Add(delay), 0, 5*time.Second))
+		if isNewest := queue.Pop() == &newest; isNewest != isNewestExpected {
+			t.Errorf("after %v: expected newest first to be %t", delay, isNewestExpected)
+		}
+	}
+}
+
 func TestOnlyAFloodOfRequestsIsPenalized(t *testing.T) {
 	var meter RequestMeter
 	now := start

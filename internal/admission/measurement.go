@@ -114,7 +114,7 @@ func (e *estimator) measureLag(demand Demand, receipts *byteLog, now time.Time) 
 	} else {
 		e.link.discardRefutedCapacity(e.proxy.recentRate)
 	}
-	if lag = max(e.cpu.lag, linkLag, e.proxy.lag); lag >= lateLag {
+	if lag = max(e.cpu.lag, linkLag, e.proxy.lag); lag >= lateLag || e.usage.BacklogAge >= standingBacklogAge {
 		e.laggedAt = now
 	}
 	return lag, now.Sub(e.laggedAt)
@@ -140,7 +140,7 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 	e, previous, m := &c.estimator, c.latest.Load().decision, c.getMeasurements()
 	elapsed := e.addUsage(now, usage, audience, m.Load, &c.receipts)
 	m.Lag, m.OnTimeDuration = e.measureLag(m.Load.Watching, &c.receipts, now)
-	m.HandshakeDelay = usage.HandshakeDelay
+	m.BacklogAge, m.HandshakeDelay = usage.BacklogAge, usage.HandshakeDelay
 	e.measureBudgets(&m, audience, elapsed)
 
 	latest := &snapshot{Measurements: m, decision: Decide(previous, &m), proxy: e.proxy}

@@ -19,6 +19,8 @@ const (
 	// A node is slow from slowLag, which exceeds the error of the measurement. It is late from lateLag, which
 	// exceeds what a noisy machine causes in passing. From stepDownLag, moves have not sufficed.
 	slowLag, lateLag, stepDownLag = 150 * time.Millisecond, 250 * time.Millisecond, 600 * time.Millisecond
+	// A backlog that has lasted standingBacklogAge above standingShare would leave the viewers behind for a long time.
+	standingBacklogAge, standingShare = 3 * time.Second, (watchingShare + sustainableShare) / 2
 	// A node that has had no lag for recoveryTime is on time, whatever its budget.
 	recoveryTime = 5 * time.Second
 
@@ -72,8 +74,8 @@ type Measurements struct {
 	JoinDemand Demand
 	// Lag is the playing time by which the CPU or the link has left the viewers behind. OnTimeDuration has passed since it was lateLag.
 	Lag, OnTimeDuration time.Duration
-	// HandshakeDelay is the wait of the oldest queued TLS handshake.
-	HandshakeDelay time.Duration
+	// BacklogAge and HandshakeDelay are those of Usage.
+	BacklogAge, HandshakeDelay time.Duration
 }
 
 // Status is what a node advertises and reports.
@@ -91,7 +93,7 @@ type Status struct {
 	IsFull bool `json:"full"`
 	// IsLate is true while the node cannot keep up with its sessions. It then has no room and takes no arrival.
 	IsLate bool `json:"late"`
-	// IsSlow is true while the node is late, or its viewers lag.
+	// IsSlow is true while the node's viewers lag, and during Decision.WasLate.
 	IsSlow bool `json:"-"`
 	// HasHandshakeQueue is true while clients connect faster than the CPU can answer.
 	HasHandshakeQueue bool `json:"-"`
@@ -121,11 +123,13 @@ func Decide(previous Decision, m *Measurements) Decision {
 	isEnforced := m.Limits.IsMeasured && (m.Load.Count >= minViewerCount || previous.WasLate && m.Limits.ReserveRatio > 0)
 	utilization, hasRecentLag := m.Budget.computeUtilization(m.Load.Watching), m.OnTimeDuration < recoveryTime
 	isFallingBehind := m.Lag >= lateLag && utilization > sustainableShare
+	staysBehind := m.BacklogAge >= standingBacklogAge && utilization > standingShare
 	isStillShedding := previous.IsLate && hasRecentLag && utilization > switchShare
-	isLate := isEnforced && (isFallingBehind || isStillShedding)
+	isLate := isEnforced && (isFallingBehind || staysBehind || isStillShedding)
 
 	decision := Decision{Status: m.computeStatus(isLate)}
-	decision.IsSlow, decision.WasLate = isLate || isEnforced && m.Lag >= slowLag, isLate || previous.WasLate && hasRecentLag
+	decision.WasLate = isLate || previous.WasLate && hasRecentLag
+	decision.IsSlow = decision.WasLate || isEnforced && m.Lag >= slowLag
 	if isLate {
 		decision.Excess, decision.MustStepDown = 1-switchShare/utilization, previous.MustStepDown || m.Lag >= stepDownLag
 	}

@@ -42,6 +42,16 @@ func TestExcessFollowsTheBudgetAndNotTheLag(t *testing.T) {
 	}
 }
 
+func TestStandingBacklogMovesTheExcessWithoutStepDowns(t *testing.T) {
+	for count, isLate := range map[int]bool{7000: false, 7600: true} {
+		m := measurePhones(count, 1, 0)
+		m.BacklogAge = standingBacklogAge
+		if actual := Decide(Decision{}, m); actual.IsLate != isLate || actual.MustStepDown {
+			t.Errorf("%d viewers: expected IsLate %t without step-downs, got %+v", count, isLate, actual)
+		}
+	}
+}
+
 func TestSheddingSelectsOnlyTheExcessOfPhones(t *testing.T) {
 	m := measurePhones(4000, 0.4, lateLag)
 	shedding, count := Shedding{budget: &m.Budget, afterMoves: m.Load.Watching}, 0

@@ -42,18 +42,31 @@ func (s *Session) mustStepDown() bool {
 
 func (s *Session) getAction() admission.Action { return admission.Action(s.action.Load()) }
 
+const sheddingRankCount = 3
+
+// getSheddingRank puts the viewers of whole segments first, whose buffers cover a move, and those who cannot step down last.
+func (s *Session) getSheddingRank() int {
+	switch {
+	case s.hasFixedRendition.Load():
+		return 2
+	case s.usesParts.Load():
+		return 1
+	}
+	return 0
+}
+
 // markExcess applies shedding to the newest sessions, and clears the marks of the previous Tick that it no longer needs.
-// Sessions with a fixed rendition follow all others.
+// They go in the order of getSheddingRank.
 func (t *Table) markExcess(shedding admission.Shedding) {
 	var marked []*Session
 	t.markCount++
-	for _, hasFixedRendition := range [...]bool{false, true} {
+	for rank := range sheddingRankCount {
 		for _, session := range slices.Backward(t.sessions.visited) {
 			if shedding.IsComplete() {
 				break
 			}
 			session.mu.Lock()
-			if session.isActive && session.hasFixedRendition.Load() == hasFixedRendition {
+			if session.isActive && session.getSheddingRank() == rank {
 				session.action.Store(int32(shedding.SelectAction(session.claim, session.reserved.MinDemand)))
 				session.markCount, marked = t.markCount, append(marked, session)
 			}

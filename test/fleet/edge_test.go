@@ -18,8 +18,6 @@ const (
 	// requestTimeout is that of players with default settings.
 	requestTimeout = 10 * time.Second
 	sweepInterval  = 500 * time.Millisecond
-	// arrivalSampleCount and minWatchingShare are those of package eventloop.
-	arrivalSampleCount, minWatchingShare = 16, 0.25
 	// lineRate is the bytes a second of a viewer's line.
 	lineRate = 50e6 / 8
 )
@@ -49,14 +47,13 @@ type edge struct {
 
 // process is the state that a crash loses.
 type process struct {
-	self       routing.Edge
-	controller *admission.Controller
-	sessions   *session.Table
-	router     *routing.Router
-	table      *routing.Table
-	isDraining bool
-	// watchingShare of the latest new connections had a session at their first request.
-	watchingShare float64
+	self          routing.Edge
+	controller    *admission.Controller
+	sessions      *session.Table
+	router        *routing.Router
+	table         *routing.Table
+	isDraining    bool
+	firstAttempts []queuedHandshake
 	retryAt       time.Time
 
 	queue    scheduler.Queue
@@ -162,7 +159,11 @@ func (e *edge) receiveRequest(v *viewer) {
 		class = scheduler.ClassPlaying
 	}
 	v.stage = stageHandshake
-	e.queue.Push(&v.task, scheduler.PrioritizeHandshake(class, e.now, v.roundTripTime))
+	e.queue.Push(&v.task, e.queue.PrioritizeHandshake(class, e.now, v.roundTripTime, requestTimeout/2))
+	if v.handshakeQueuedAt = e.now; !class.HasSession() && v.closedBy != e {
+		e.firstAttempts = append(e.firstAttempts, queuedHandshake{v, e.now})
+	}
+	v.closedBy = nil
 }
 
 func (e *edge) queueRequest(v *viewer) {
@@ -198,9 +199,7 @@ func (e *edge) runTask(task *scheduler.Task) {
 	switch v.stage {
 	case stageHandshake:
 		e.counters.handshakeCount++
-		if e.watchingShare -= e.watchingShare / arrivalSampleCount; v.kind != requestJoin {
-			e.watchingShare += 1.0 / arrivalSampleCount
-		}
+		e.queue.RecordArrival(v.kind != requestJoin)
 		e.closeRequest(v)
 		v.addConnection(e)
 		e.sendRequest(v, e, v.kind, e.now.Add(v.roundTripTime/2))
@@ -320,9 +319,20 @@ func (e *edge) measureHandshakeDelay() time.Duration {
 	return max(e.queue.MeasureDelay(scheduler.ClassHandshake, e.now), e.queue.MeasureDelay(scheduler.ClassJoining, e.now))
 }
 
+type queuedHandshake struct {
+	viewer   *viewer
+	queuedAt time.Time
+}
+
+// closeOverdueHandshakes follows package eventloop.
 func (e *edge) closeOverdueHandshakes() {
-	for e.watchingShare < minWatchingShare && e.queue.MeasureDelay(scheduler.ClassHandshake, e.now) > admission.MaxJoinDelay {
-		e.counters.closedHandshakeCount++
-		e.cancelRequest(e.queue.Peek(scheduler.ClassHandshake).Runner.(*viewer), false)
+	for ; len(e.firstAttempts) > 0 && e.now.Sub(e.firstAttempts[0].queuedAt) > admission.MaxJoinDelay; e.firstAttempts = e.firstAttempts[1:] {
+		v := e.firstAttempts[0].viewer
+		isQueued := v.target == e && v.stage == stageHandshake && v.task.IsQueued() && v.handshakeQueuedAt.Equal(e.firstAttempts[0].queuedAt)
+		if isQueued && !e.queue.AreViewersArriving() {
+			e.counters.closedHandshakeCount++
+			v.closedBy = e
+			e.cancelRequest(v, false)
+		}
 	}
 }

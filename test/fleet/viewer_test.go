@@ -61,11 +61,14 @@ type connection struct {
 
 // viewer is a cohort of players that make one request at a time. It belongs to the edge that has that request.
 type viewer struct {
-	zone          string
-	level         int
-	isForgetful   bool
-	roundTripTime time.Duration
-	connections   []connection
+	// closedBy has closed the previous handshake. The latest one was queued at handshakeQueuedAt.
+	closedBy          *edge
+	handshakeQueuedAt time.Time
+	zone              string
+	level             int
+	isForgetful       bool
+	roundTripTime     time.Duration
+	connections       []connection
 
 	// token is empty until a join is admitted. listed holds the edges of its multivariant playlist, of which the second may be nil.
 	token       string

@@ -91,7 +91,7 @@ func (c *connection) callHandler(e *exchange.Exchange) (err error) {
 func (c *connection) updateClass(result *transport.Result) {
 	if c.isUnknown {
 		c.isUnknown = false
-		c.loop.recordArrival(result.HasSession)
+		c.loop.queue.RecordArrival(result.HasSession)
 	}
 	if result.HasSession && !c.hasSession {
 		c.hasSession = true

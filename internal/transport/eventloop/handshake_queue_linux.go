@@ -5,19 +5,6 @@ import "time"
 // A join cannot be refused before its handshake, which costs as much CPU as seconds of playback. A connection whose handshake
 // the CPU cannot afford in time is closed instead, unless it is likely to be that of a viewer from a failed edge. The client's next
 // connection waits for its turn: many clients retry at once, and closing them again and again would cost more than it saves.
-const (
-	// arrivalSampleCount is the number of new connections over which eventLoop.watchingShare is averaged.
-	arrivalSampleCount = 16
-	// From minWatchingShare, the queued handshakes wait as long as any player would.
-	minWatchingShare = 0.25
-)
-
-// recordArrival takes the first answer on a connection that the loop did not recognize before its handshake.
-func (l *eventLoop) recordArrival(hasSession bool) {
-	if l.watchingShare -= l.watchingShare / arrivalSampleCount; hasSession {
-		l.watchingShare += 1.0 / arrivalSampleCount
-	}
-}
 
 // queuedHandshake is an entry of eventLoop.firstAttempts.
 type queuedHandshake struct {
@@ -35,7 +22,7 @@ func (l *eventLoop) closeOverdueHandshakes() {
 			return
 		}
 		l.firstAttempts[0], l.firstAttempts = queuedHandshake{}, l.firstAttempts[1:]
-		if isQueued && l.watchingShare < minWatchingShare {
+		if isQueued && !l.queue.AreViewersArriving() {
 			l.counters.ClosedHandshakes.Add(1)
 			l.engine.closed.addAddress(c.peerAddress)
 			c.close()

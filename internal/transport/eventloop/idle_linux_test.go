@@ -1,7 +1,6 @@
 package eventloop
 
 import (
-	"hash/maphash"
 	"io"
 	"net/http"
 	"os"
@@ -15,7 +14,7 @@ import (
 )
 
 func TestRequestThatWaitsForItsTurnOutlivesHeaderTimeout(t *testing.T) {
-	loop, err := newEventLoop(&Engine{returning: &addressSet{seed: maphash.MakeSeed()}, options: &transport.Options{
+	loop, err := newEventLoop(&Engine{returning: newAddressSet(), closed: newAddressSet(), options: &transport.Options{
 		HeaderTimeout: time.Second, IdleTimeout: time.Minute, WriteTimeout: time.Minute, MaxUnsentBytes: 1 << 20,
 		Handler: transport.HandlerFunc(func(*transport.Request, time.Time) transport.Result {
 			return transport.Result{Response: transport.NewResponse(http.StatusOK, nil, nil)}
@@ -45,7 +44,7 @@ func TestRequestThatWaitsForItsTurnOutlivesHeaderTimeout(t *testing.T) {
 
 func TestUnreadRequestIsDroppedOnlyIfItsClientClosesAfterALongWait(t *testing.T) {
 	for waitTime, expected := range map[time.Duration]bool{time.Second: false, 5 * time.Second: true} {
-		loop, err := newEventLoop(&Engine{returning: &addressSet{seed: maphash.MakeSeed()}, options: &transport.Options{}})
+		loop, err := newEventLoop(&Engine{returning: newAddressSet(), closed: newAddressSet(), options: &transport.Options{}})
 		requireNoError(t, err)
 		defer loop.poller.Close()
 		fd, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)

@@ -91,8 +91,6 @@ type eventLoop struct {
 	// caughtUpAt is the latest time at which queue and deferred had no work for a session.
 	caughtUpAt time.Time
 	isDraining bool
-	// watchingShare of the latest new connections had a session at their first request.
-	watchingShare float64
 	// firstAttempts lists the handshakes that closeOverdueHandshakes may close, the oldest first.
 	firstAttempts []queuedHandshake
 	// hasEndedMedia is true if the present turn has written the end of a segment or part.

@@ -108,7 +108,7 @@ func TestMigrationKeepsAffinity(t *testing.T) {
 func TestRetryingClientsHandshakesDoNotDelayANewClient(t *testing.T) {
 	const retryCount = 20
 	options := &transport.Options{HeaderTimeout: 10 * time.Second, TLS: &tls.Config{}}
-	loop, err := newEventLoop(&Engine{options: options, returning: newAddressSet(), refused: newAddressSet()})
+	loop, err := newEventLoop(&Engine{options: options, returning: newAddressSet(), refused: newAddressSet(), closed: newAddressSet()})
 	requireNoError(t, err)
 	defer loop.poller.Close()
 	loop.now = time.Unix(1e9, 0)

@@ -33,8 +33,10 @@ func PrioritizeResponse(class Class, now, dueAt time.Time, byteCount int, path t
 
 // ComputeSpareTime returns the slack that PrioritizeResponse ignores. In a backlog beyond MaxBurstDuration viewers are
 // in danger, so the caller adds it to StartBy, and the shortest buffer is first.
+// A buffer of whole segments also has a larger margin beyond dueAt than one of parts, which are due at once.
 func ComputeSpareTime(now, dueAt time.Time) time.Duration {
-	return max(dueAt.Sub(now), deliveryHorizon) - deliveryHorizon
+	slack := max(dueAt.Sub(now), 0)
+	return slack - min(slack, deliveryHorizon)/2
 }
 
 // PrioritizeCatchUp is PrioritizeResponse for a playing viewer who is behind the live edge. No delivery delay depends on the

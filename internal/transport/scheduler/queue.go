@@ -48,6 +48,13 @@ const (
 	maxPlayingDelay = 250 * time.Millisecond
 )
 
+// While minWatchingShare of the last arrivalSampleCount new connections had a session, the next ones are probably of viewers from
+// a failed edge, whose buffers are running out. They then have the weight of ClassPlaying, until that is maxYieldingDelay late.
+const (
+	arrivalSampleCount, minWatchingShare = 16, 0.25
+	maxYieldingDelay                     = 100 * time.Millisecond
+)
+
 // maxCharge exceeds the CPU time of any task. The rest of a longer run was a pause of the process.
 const maxCharge = 2 * time.Millisecond
 
@@ -98,7 +105,19 @@ type Queue struct {
 	pushCount  uint64
 	// epoch is the StartBy of the first task since the queue was empty.
 	epoch time.Time
+	// watchingShare is the mean of the arguments of RecordArrival.
+	watchingShare float64
 }
+
+// RecordArrival takes the first request on a connection that was not recognized before its handshake.
+func (q *Queue) RecordArrival(hasSession bool) {
+	if q.watchingShare -= q.watchingShare / arrivalSampleCount; hasSession {
+		q.watchingShare += 1.0 / arrivalSampleCount
+	}
+}
+
+// AreViewersArriving reports whether new connections are likely to be those of viewers who are already watching.
+func (q *Queue) AreViewersArriving() bool { return q.watchingShare >= minWatchingShare }
 
 // IsEmpty reports whether no task is queued.
 func (q *Queue) IsEmpty() bool { return q.taskCount == 0 }
@@ -164,11 +183,13 @@ func (q *Queue) precedesCatchUp() bool {
 // Charge records that a task with priority ran for elapsed from startedAt.
 func (q *Queue) Charge(priority Priority, startedAt time.Time, elapsed time.Duration) {
 	class, weight := priority.Class, classWeights[priority.Class]
-	if class == ClassCatchingUp && !startedAt.Before(priority.StartBy) {
+	isNewConnection := class == ClassJoining || class == ClassHandshake
+	isLongWait := (class == ClassJoining || class == ClassRefused) && startedAt.Sub(priority.StartBy) > LongWaitTime
+	switch {
+	case class == ClassCatchingUp && !startedAt.Before(priority.StartBy),
+		isNewConnection && q.AreViewersArriving() && q.MeasureDelay(ClassPlaying, startedAt) < maxYieldingDelay:
 		weight = classWeights[ClassPlaying]
-	} else if (class == ClassJoining || class == ClassRefused) && startedAt.Sub(priority.StartBy) > LongWaitTime && !q.areViewersLate(startedAt) {
-		weight = longWaitWeight
-	} else if (class == ClassJoining || class == ClassHandshake) && q.haveViewersSpareTime(startedAt) {
+	case isLongWait && !q.areViewersLate(startedAt), isNewConnection && (q.AreViewersArriving() || q.haveViewersSpareTime(startedAt)):
 		weight = longWaitWeight
 	}
 	q.virtualTimes[class] += min(elapsed, maxCharge) / weight

@@ -225,3 +225,30 @@ func TestPacerReturnsTheUnusedPartOfAGrant(t *testing.T) {
 		t.Errorf("expected 1 MB in 1 s, got %d bytes", totalBytes)
 	}
 }
+
+func TestArrivingViewersShareTheLoopWithThoseWhoCanWait(t *testing.T) {
+	for _, test := range []struct {
+		areWatching            bool
+		playingStartBy         time.Duration
+		minPercent, maxPercent int
+	}{{false, 200 * time.Millisecond, 2, 6}, {true, 200 * time.Millisecond, 45, 55}, {true, -time.Second, 15, 25}} {
+		var queue Queue
+		for range arrivalSampleCount {
+			queue.RecordArrival(test.areWatching)
+		}
+		for range 100 {
+			queue.Push(&Task{}, Priority{ClassHandshake, start})
+			queue.Push(&Task{}, Priority{ClassPlaying, start.Add(test.playingStartBy)})
+		}
+		handshakeCount := 0
+		for range 100 {
+			priority := queue.Pop().Priority()
+			if queue.Charge(priority, start, time.Millisecond); priority.Class == ClassHandshake {
+				handshakeCount++
+			}
+		}
+		if handshakeCount < test.minPercent || handshakeCount > test.maxPercent {
+			t.Errorf("%+v: got %d%% of the time for handshakes", test, handshakeCount)
+		}
+	}
+}

@@ -51,6 +51,7 @@ type Edge struct {
 // configureMachine routes the edge's packets to its device with routing table tableID, and applies options.
 func (e *Edge) configureMachine(tableID int, options EdgeOptions) error {
 	err := runScript(`ip address add %[1]s dev %[2]s
+		tc qdisc add dev %[2]s root noqueue
 		ip link set %[2]s txqueuelen %[3]d up
 		ip route add default dev %[2]s table %[4]d
 		ip rule add priority %[5]d iif lo from %[1]s to %[6]s table %[4]d`,
@@ -69,7 +70,7 @@ func (e *Edge) configureMachine(tableID int, options EdgeOptions) error {
 // SetLinkRate limits what the edge sends to viewers, IP headers included. Zero removes the limit.
 func (e *Edge) SetLinkRate(bitsPerSecond float64) error {
 	if bitsPerSecond == 0 {
-		return runScript("tc qdisc replace dev %[1]s root handle 2: pfifo; tc qdisc delete dev %[1]s root", e.device)
+		return runScript("tc qdisc replace dev %s root handle 2: noqueue", e.device)
 	}
 	return runScript("tc qdisc replace dev %s root handle 1: tbf rate %.0fbit burst %.0f latency %dus",
 		e.device, bitsPerSecond, max(bitsPerSecond/8*linkBurstDuration.Seconds(), minLinkBurstSize), e.linkQueueLimit.Microseconds())

@@ -30,7 +30,8 @@ var ViewerAddresses = netip.MustParsePrefix("198.19.0.0/16")
 const (
 	edgeSubnet   = "198.18.0."
 	viewerDevice = "viewers"
-	// deviceQueueLength is the number of bursts that can wait for the emulator in one TUN queue.
+	// deviceQueueLength is the number of bursts that can wait for the emulator in one TUN queue. The devices have no qdisc,
+	// because the default one allocates that length for each of 256 queues, and holds the routing lock of all namespaces for 0.4 s.
 	deviceQueueLength = 20000
 	// rulePriority marks the routing rules of a Path, which precede the lookup of local addresses.
 	rulePriority = 1
@@ -125,6 +126,7 @@ func (p *Path) buildSubprocessPrefix() []string {
 func routeViewers() error {
 	return runScript(`ip rule add priority $((%[1]d + 1)) table local
 		ip rule delete priority 0 table local
+		tc qdisc add dev %[2]s root noqueue
 		ip link set %[2]s txqueuelen %[3]d up
 		ip route add local %[4]s dev %[2]s
 		ip address add %[5]s dev %[2]s

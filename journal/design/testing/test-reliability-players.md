@@ -29,7 +29,7 @@ The package then ran in a loop on six to eight cores, and the rare phases were f
 ## What can still fail
 
 - **A late address.** In the one failure among the 18 cuts, both machines got their addresses in the same millisecond, 2.7 s after the cut, and Chromium's player froze for 1.4 s. Other programs were creating and removing
-  network namespaces, so we infer the [kernel's routing lock](../players/address-takeover.md#what-each-part-gains). CI runs one package at a time.
+  network namespaces, so we infer the [kernel's routing lock](../players/address-takeover.md#what-each-part-gains). [The cause](parallel-ci.md#pauses-of-the-machine) was probably the start of an emulated path, which no longer holds it.
 - **GStreamer's own freeze.** It lasts one reload and two downloads: 1.0 s, and once 1.2 s on overloaded cores, against a limit of 1.25 s.
 - **Documented video.js without steering.** A hang at its request for a segment delays that segment by up to 3.8 s by calculation, and 3.6 s were seen, against a limit of 4 s.
 - **A network namespace with only loopback.** Chromium then reports that it is offline. Default hls.js repeats no request, and the watch page blames the viewer's connection. Add an interface with an address.

@@ -134,7 +134,11 @@ func (u *Upstream) startFetch(ctx context.Context, followed *rendition, msn, max
 	if parent != u.decision.Parent {
 		span.Count = 1
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	class := key.Stream + "/" + key.Rendition
+	if purpose == purposeBackfill {
+		class = ""
+	}
+	ctx, cancel := context.WithCancel(peer.WithPriorityClass(ctx, class))
 	started := &fetch{Span: span, rendition: followed, parent: parent, purpose: purpose, cancel: cancel, startedAt: time.Now()}
 	started.linkByteCount = u.links[parent].state.ByteCount
 	u.fetches[key] = append(u.fetches[key], started)

@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -60,8 +59,6 @@ type Conn struct {
 	address       string
 	connection    *http.ClientConn
 	socket        *datagram.Conn
-	priorities    priorityConnections
-	main          atomic.Pointer[Conn] // set for one of another connection's priorities
 	credential    serverCredential
 	dialedAt      time.Time
 	byteCount     atomic.Uint64
@@ -106,14 +103,7 @@ func dialWithTimeouts(ctx context.Context, address string, tlsConfig *tls.Config
 }
 
 // Close aborts every request on the connection.
-func (c *Conn) Close() {
-	_ = c.connection.Close()
-	for index := range c.priorities.connections {
-		if opened := c.priorities.connections[index].Load(); opened != nil {
-			opened.Close()
-		}
-	}
-}
+func (c *Conn) Close() { _ = c.connection.Close() }
 
 // Err returns a non-nil error once the connection is unusable.
 func (c *Conn) Err() error { return c.connection.Err() }
@@ -128,7 +118,7 @@ func (c *Conn) Do(ctx context.Context, method, path string, body io.Reader) (*ht
 		c.Close()
 	}
 	sentAt := time.Now()
-	response, err := c.chooseConnection(ctx).sendRequest(request)
+	response, err := c.sendRequest(request)
 	if shortest := c.roundTripTime.Load(); err == nil {
 		c.roundTripTime.CompareAndSwap(shortest, min(shortest, int64(time.Since(sentAt))))
 		c.credential.state.CompareAndSwap(nil, response.TLS)
@@ -199,9 +189,8 @@ type countingConn struct {
 
 func (c *countingConn) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
-	main := cmp.Or(c.owner.main.Load(), c.owner)
-	main.readAt.Store(int64(time.Since(main.dialedAt)))
-	main.byteCount.Add(uint64(count))
+	c.owner.readAt.Store(int64(time.Since(c.owner.dialedAt)))
+	c.owner.byteCount.Add(uint64(count))
 	c.owner.reauthenticateAfterReload()
 	return count, err
 }

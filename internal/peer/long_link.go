@@ -34,7 +34,7 @@ func exportSecret(state *tls.ConnectionState) (secret datagram.Secret, err error
 // It stays on TCP if the node is of an earlier release, or cannot be reached by UDP.
 func (c *Conn) ExpectMedia() {
 	if c.socket.MeasureLink().IsLong() {
-		c.openPriorityConnections()
+		go c.startDatagrams()
 	}
 }
 

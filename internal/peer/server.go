@@ -158,7 +158,6 @@ func Listen(options ServerOptions) (*Server, error) {
 	s.Handle("GET /v1/proofs/{stream}", NodeRoles, s.serveProofs)
 	s.Handle("GET /v1/inventory", NodeRoles, s.serveInventory)
 	s.Handle("GET /v1/ping", NodeRoles, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
-	s.Handle("GET "+warmUpPath, NodeRoles, serveWarmUp)
 	s.Handle("POST "+datagramPath, append([]credentials.Role{credentials.RolePublisher}, NodeRoles...), newDatagramHandler(options.Logger))
 	s.Handle("POST "+proofPath, append([]credentials.Role{credentials.RolePublisher, credentials.RoleOperator}, NodeRoles...), s.serveProof)
 	return s, nil

@@ -14,9 +14,6 @@ import (
 func configureSocket(_, _ string, socket syscall.RawConn) error {
 	return socket.Control(func(fd uintptr) {
 		_ = congestion.SelectAlgorithm(int(fd), "bbr")
-		const optionMinRetransmissionTimeout = 45 // TCP_RTO_MIN_US, from Linux 6.15
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, optionMinRetransmissionTimeout, 50_000)
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds()))
 	})
 }

@@ -134,11 +134,7 @@ func (u *Upstream) startFetch(ctx context.Context, followed *rendition, msn, max
 	if parent != u.decision.Parent {
 		span.Count = 1
 	}
-	class := key.Stream + "/" + key.Rendition
-	if purpose == purposeBackfill {
-		class = ""
-	}
-	ctx, cancel := context.WithCancel(peer.WithPriorityClass(ctx, class))
+	ctx, cancel := context.WithCancel(ctx)
 	started := &fetch{Span: span, rendition: followed, parent: parent, purpose: purpose, cancel: cancel, startedAt: time.Now()}
 	started.linkByteCount = u.links[parent].state.ByteCount
 	u.fetches[key] = append(u.fetches[key], started)

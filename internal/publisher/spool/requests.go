@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/budget"
-	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/replication/lease"
 	"github.com/segrelay/segrelay/internal/replication/protocol"
@@ -128,7 +127,7 @@ func (c *Client) sendClaim(s *stream, origin *originLink, claim replication.Clai
 
 // startInOrder runs send behind the rendition's uploads in flight. send makes one request, and returns the argument of applyResult.
 func (c *Client) startInOrder(s *stream, origin *originLink, rendition string, send func(context.Context) (apply func())) {
-	ctx, finish := origin.uploads.Enqueue(peer.WithPriorityClass(origin.ctx, s.name+"/"+rendition), [2]string{s.name, rendition})
+	ctx, finish := origin.uploads.Enqueue(origin.ctx, [2]string{s.name, rendition})
 	c.group.Go(func() {
 		apply := send(ctx)
 		finish(func() { c.applyResult(s, origin, apply) })

@@ -58,9 +58,8 @@ func (c *Conn) startDatagrams() error {
 // acceptedConn is the socket of an accepted connection.
 type acceptedConn struct {
 	burstConn
-	carrier *datagram.Conn
-	port    *datagram.Port
-	order   requestOrder
+	port  *datagram.Port
+	order requestOrder
 }
 
 func getAcceptedConn(connection net.Conn) *acceptedConn {
@@ -78,8 +77,7 @@ func (l portListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	carrier := datagram.NewConn(socket)
-	return &acceptedConn{burstConn: burstConn{Conn: carrier}, carrier: carrier, port: l.port}, nil
+	return &acceptedConn{burstConn: burstConn{Conn: datagram.NewConn(socket)}, port: l.port}, nil
 }
 
 func (l portListener) Close() error {
@@ -93,7 +91,7 @@ func newDatagramHandler(logger *slog.Logger) http.HandlerFunc {
 		accepted := getAcceptedConn(listener.GetConnection(r.Context()))
 		secret, err := exportSecret(r.TLS)
 		if err == nil {
-			err = accepted.port.Attach(accepted.carrier, secret)
+			err = accepted.port.Attach(accepted.Conn, secret)
 		}
 		if err != nil {
 			warnings.Do(func() { logger.Warn("a long link stays on TCP", "client", r.RemoteAddr, "error", err) })
@@ -107,7 +105,7 @@ func newDatagramHandler(logger *slog.Logger) http.HandlerFunc {
 // countLongLinks returns the number of clients that have asked for UDP, and get it or not as usesUDP says.
 func (s *Server) countLongLinks(usesUDP bool) (count int) {
 	for connection := range s.clients.Range {
-		if isStarted, isOnUDP := getAcceptedConn(connection.(net.Conn)).carrier.GetState(); isStarted && isOnUDP == usesUDP {
+		if isStarted, isOnUDP := getAcceptedConn(connection.(net.Conn)).GetState(); isStarted && isOnUDP == usesUDP {
 			count++
 		}
 	}

@@ -172,7 +172,8 @@ func (s *Server) Handle(pattern string, roles []credentials.Role, handler http.H
 			return
 		}
 		if admitClient(r) {
-			getAcceptedConn(listener.GetConnection(r.Context())).order.serveInOrder(w, r, handler)
+			accepted := getAcceptedConn(listener.GetConnection(r.Context()))
+			accepted.order.serveInOrder(turnWriter{w, &accepted.burstConn}, r, handler)
 		}
 	})
 }

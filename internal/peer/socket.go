@@ -1,9 +1,14 @@
 package peer
 
 import (
-	"net"
+	"cmp"
+	"math/bits"
+	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/peer/datagram"
 )
 
 const (
@@ -18,18 +23,41 @@ const (
 	// second, that moment falls in a burst. A restart after idleDuration without a write keeps the sample young.
 	restartInterval = 4 * time.Second
 	idleDuration    = 100 * time.Millisecond
+
+	// HTTP/2 sends one frame of each response in turn. On a slow link, a frame and the kernel's unsent bytes are
+	// limited to about turnDuration each, so that a large stream does not delay a small one or the watch.
+	// From maxResponseFrameSize per turnDuration on, nothing is limited. See journal/design/tree/link-sharing.md.
+	turnDuration = 10 * time.Millisecond
+	minTurnSize  = 8 << 10
 )
 
 var batchPool = sync.Pool{New: func() any { return new(make([]byte, 0, maxBatchSize+2*fullRecordSize)) }}
 
 // burstConn tunes a socket for one burst a second: it joins consecutive full TLS records into one system
-// call, and restarts BBR between bursts. See journal/design/tree/hop-delay.md.
+// call, restarts BBR between bursts, and keeps the queue of a slow link short. See journal/design/tree/hop-delay.md.
 type burstConn struct {
-	net.Conn
-	mu                   sync.Mutex
-	batch                *[]byte // nil while nothing is pending
-	timer                *time.Timer
-	wroteAt, restartedAt time.Time
+	*datagram.Conn
+	mu                               sync.Mutex
+	batch                            *[]byte // nil while nothing is pending
+	timer                            *time.Timer
+	wroteAt, restartedAt, measuredAt time.Time
+	// turnSize is the size of a frame on a slow link, and 0 on any other.
+	turnSize atomic.Int64
+}
+
+// computeTurnSize returns burstConn.turnSize for a link with bytesPerSecond, which is 0 if unknown.
+func computeTurnSize(bytesPerSecond float64) int {
+	size := int(min(bytesPerSecond*turnDuration.Seconds(), maxResponseFrameSize))
+	if bytesPerSecond == 0 || size == maxResponseFrameSize {
+		return 0
+	}
+	return 1 << (bits.Len(uint(max(size, minTurnSize))) - 1) // A power of two changes seldom.
+}
+
+func (c *burstConn) updateTurnSize() {
+	if size := computeTurnSize(c.GetSendRate()); c.turnSize.Swap(int64(size)) != int64(size) {
+		limitUnsentBytes(c.Conn, 2*size)
+	}
 }
 
 func (c *burstConn) Write(record []byte) (int, error) {
@@ -39,7 +67,10 @@ func (c *burstConn) Write(record []byte) (int, error) {
 	if now.Sub(c.restartedAt) > restartInterval && now.Sub(c.wroteAt) > idleDuration && restartCongestionControl(c.Conn) {
 		c.restartedAt = now
 	}
-	c.wroteAt = now
+	if c.wroteAt = now; len(record) >= minTurnSize && now.Sub(c.measuredAt) > turnDuration {
+		c.measuredAt = now
+		c.updateTurnSize()
+	}
 	isFull := len(record) >= fullRecordSize
 	if c.batch == nil {
 		if !isFull {
@@ -74,3 +105,21 @@ func (c *burstConn) flush() error {
 	}
 	return err
 }
+
+// turnWriter is a response that is cut into frames of its connection's turnSize.
+type turnWriter struct {
+	http.ResponseWriter
+	socket *burstConn
+}
+
+func (w turnWriter) Write(data []byte) (total int, err error) {
+	for total < len(data) && err == nil {
+		var count int
+		count, err = w.ResponseWriter.Write(data[total:min(total+cmp.Or(int(w.socket.turnSize.Load()), maxResponseFrameSize), len(data))])
+		total += count
+	}
+	return total, err
+}
+
+// Unwrap serves http.ResponseController.
+func (w turnWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

@@ -56,3 +56,10 @@ func isSocketIdle(info *unix.TCPInfo) bool {
 	const stateOpen, maxControlPacketCount = 0, 10
 	return info.Ca_state == stateOpen && info.Unacked <= maxControlPacketCount && info.Notsent_bytes == 0
 }
+
+// limitUnsentBytes makes writes wait while the kernel holds byteCount unsent bytes. 0 selects the system's default.
+func limitUnsentBytes(connection syscall.Conn, byteCount int) {
+	if socket, err := connection.SyscallConn(); err == nil {
+		_ = socket.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, byteCount) })
+	}
+}

@@ -14,3 +14,5 @@ func setPortReuse(syscall.RawConn, bool) {}
 func restartCongestionControl(net.Conn) bool { return true }
 
 func checkCongestionControl(net.Listener) error { return nil }
+
+func limitUnsentBytes(syscall.Conn, int) {}

@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 
 	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/peer/datagram"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -79,7 +80,7 @@ func TestBurstConnDeliversEveryRecordInOrder(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	sender := &burstConn{Conn: accepted}
+	sender := &burstConn{Conn: datagram.NewConn(accepted)}
 	defer sender.Close()
 
 	// The last record is full, so only the timeout can flush it.

@@ -121,6 +121,16 @@ func (c *Conn) GetState() (isStarted, usesUDP bool) {
 	return c.sender != nil, c.sender != nil && c.sender.path.isUsable
 }
 
+// GetSendRate returns the bytes per second at which UDP or TCP sends at present, or 0 if that is unknown.
+func (c *Conn) GetSendRate() float64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.sender != nil && c.sender.path.isUsable {
+		return c.sender.controller.rate
+	}
+	return c.readPacingRate()
+}
+
 func (c *Conn) getTime() time.Duration { return time.Since(c.startedAt) }
 
 func (c *Conn) reportError(field *error, err error, waiter chan struct{}) {

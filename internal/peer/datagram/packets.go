@@ -8,8 +8,12 @@ import (
 	"github.com/segrelay/segrelay/internal/wakeup"
 )
 
-// maxBatchSize is below the size of the largest UDP datagram, which segmentation offload cuts into packets.
-const maxBatchSize = 63000
+const (
+	// maxBatchSize is below the size of the largest UDP datagram, which segmentation offload cuts into packets.
+	maxBatchSize = 63000
+	// minWakeSize bytes wake the reader in the middle of a write. A wake-up costs as much CPU time as ten packets.
+	minWakeSize = 128 << 10
+)
 
 var batchPool = sync.Pool{New: func() any { return new([maxBatchSize]byte) }}
 
@@ -48,7 +52,7 @@ func (c *Conn) buildBatch(batch []byte) (extended []byte, packetSize int, wakeAt
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now, wasUsable, wasWritable := c.getTime(), c.sender.path.isUsable, c.sender.isWritable()
-	packetSize = c.sender.symbolSize + frameHeaderSize + packetOverhead
+	packetSize, acknowledgeAt := c.sender.getPacketSize(), c.receiver.acknowledgeAt
 	for len(batch)%packetSize == 0 && len(batch)+packetSize <= cap(batch) {
 		packet := batch[len(batch) : len(batch)+packetHeaderSize]
 		if now >= c.receiver.acknowledgeAt {
@@ -57,6 +61,9 @@ func (c *Conn) buildBatch(batch []byte) (extended []byte, packetSize int, wakeAt
 			break
 		}
 		batch = batch[:len(batch)+len(c.cipher.seal(packet))]
+	}
+	if c.receiver.countUnreadBytes() > 0 && acknowledgeAt <= now {
+		wakeup.Send(c.readable)
 	}
 	if wasUsable && !c.sender.path.isUsable {
 		wakeup.Send(c.chunkDue)
@@ -88,7 +95,10 @@ func (c *Conn) receiveBatch(batch []byte, packetSize int, arrivedAt time.Time, a
 		c.sender.isAddressKnown = true
 		c.receiveFrame(plaintext, isNewest, arrivedAt.Sub(c.startedAt))
 	}
-	if c.receiver.received.getPrefixEnd() > prefixEnd {
+	// Full packets that arrive in order are followed by more, or else by the acknowledgement's timer.
+	addedSize := int(c.receiver.received.getPrefixEnd() - prefixEnd)
+	isMidWrite := packetSize >= minPacketSize && len(batch)%packetSize == 0 && addedSize == len(batch)/packetSize*c.sender.symbolSize
+	if unreadSize := c.receiver.countUnreadBytes(); unreadSize >= minWakeSize || unreadSize > 0 && !isMidWrite {
 		wakeup.Send(c.readable)
 	}
 	if c.receiver.acknowledgeAt < acknowledgeAt {

@@ -54,6 +54,8 @@ func newReceiver(counters *Counters) *receiver {
 
 func (r *receiver) hasRoomFor(added span) bool { return added.end <= r.readOffset+receiveWindow }
 
+func (r *receiver) countUnreadBytes() int { return int(r.received.getPrefixEnd() - r.readOffset) }
+
 // insert stores the bytes of data that are missing. data begins at offset.
 func (r *receiver) insert(data []byte, offset uint64) {
 	added := span{offset, offset + uint64(len(data))}

@@ -57,6 +57,8 @@ func newSender(link Link, counters *Counters) *sender {
 	}
 }
 
+func (s *sender) getPacketSize() int { return s.symbolSize + frameHeaderSize + packetOverhead }
+
 // isWritable reports whether the backlog has room for a write of any size.
 func (s *sender) isWritable() bool {
 	if !s.path.isUsable {

@@ -10,18 +10,25 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// MeasureLink returns the kernel's measurements of the TCP connection, which a lack of CPU time does not affect.
-func (c *Conn) MeasureLink() Link {
-	link := Link{PacketSize: minPacketSize}
+// readTCPInfo returns zeros for a closed socket.
+func (c *Conn) readTCPInfo() (info unix.TCPInfo) {
 	if raw, err := c.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
-			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				link = Link{time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond, min(max(int(info.Snd_mss), minPacketSize), maxPacketSize)}
+			if read, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				info = *read
 			}
 		})
 	}
-	return link
+	return info
 }
+
+// MeasureLink returns the kernel's measurements of the TCP connection, which a lack of CPU time does not affect.
+func (c *Conn) MeasureLink() Link {
+	info := c.readTCPInfo()
+	return Link{time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond, min(max(int(info.Snd_mss), minPacketSize), maxPacketSize)}
+}
+
+func (c *Conn) readPacingRate() float64 { return float64(c.readTCPInfo().Pacing_rate) }
 
 // configureSocket asks for coalesced packets, and for their arrival times, so that a busy receiver does not look like a queue.
 func configureSocket(opened *net.UDPConn) {

@@ -18,3 +18,5 @@ func encodeSourceAddress(netip.Addr) []byte { return nil }
 func appendSegmentSize(control []byte, _ int) []byte { return control }
 
 func parseControl([]byte, time.Time) (packetSize int, queueTime time.Duration) { return 0, 0 }
+
+func (c *Conn) readPacingRate() float64 { return 0 }

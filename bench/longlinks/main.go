@@ -35,7 +35,9 @@ type command struct {
 	PartDuration   time.Duration `help:"Publish parts, and measure their viewers too."`
 	SmallStream    bool          `help:"Add a stream at 1% of the bitrates, and measure its viewers too."`
 	CompetingFlows int           `help:"Bulk CUBIC flows that share the link from shield-1."`
-	Fault          string        `enum:"none,kill-parent,block-udp,upgrade" default:"none" help:"One of ${enum}. The first two happen halfway."`
+	Fault          string        `enum:"none,kill,pause,block-udp,upgrade" default:"none" help:"One of ${enum}. All but upgrade happen halfway."`
+	FaultTiers     []config.Tier `default:"regional" help:"The tiers in which kill and pause hit the node on the path to edge-1."`
+	Standby        bool          `help:"Add a standby publisher with its own encoder."`
 	UpgradeTo      string        `type:"existingfile" help:"With --fault upgrade, the executable that replaces --binary, from the edges to the origins."`
 	Verbose        bool          `help:"Print the nodes' warnings."`
 }

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
@@ -30,9 +32,8 @@ const (
 // tree is a running cluster behind emulated links.
 type tree struct {
 	*command
-	emulator  *longlink.Emulator
-	cluster   *localcluster.Cluster
-	publisher *localcluster.Publisher
+	emulator *longlink.Emulator
+	cluster  *localcluster.Cluster
 }
 
 // audience is the viewers of one stream and latency: one for each rendition.
@@ -61,17 +62,24 @@ func (c *command) measureTree(ctx context.Context, directory string) error {
 	if err := t.cluster.StartNodes(ctx); err != nil {
 		return err
 	}
-	if t.publisher, err = t.cluster.StartPublisher(ctx); err != nil {
+	if err = t.startSource(ctx); err == nil && c.Standby {
+		err = t.startSource(ctx)
+	}
+	if err != nil {
 		return err
 	}
-	for stream, scale := range t.listStreams() {
-		started, err := encoder.Start(encoder.Options{URL: t.publisher.URL + "/ingest", Streams: []string{stream}, BitrateScale: scale, PartDuration: c.PartDuration})
-		if err != nil {
-			return err
-		}
-		defer started.Stop()
-	}
 	return t.measureBroadcast(ctx)
+}
+
+// startSource starts a publisher, and encoders that end with the process.
+func (t *tree) startSource(ctx context.Context) error {
+	publisher, err := t.cluster.StartPublisher(ctx)
+	for stream, scale := range t.listStreams() {
+		if err == nil {
+			_, err = encoder.Start(encoder.Options{URL: publisher.URL + "/ingest", Streams: []string{stream}, BitrateScale: scale, PartDuration: t.PartDuration})
+		}
+	}
+	return err
 }
 
 // listStreams returns the scale of each stream's bitrates.
@@ -135,8 +143,8 @@ func (t *tree) measureBroadcast(ctx context.Context) error {
 		whole := played.load.Stop()
 		measured := whole.MergeSeconds(startedAt, endedAt)
 		measured.Delay.Merge(measured.PartDelay)
-		fmt.Printf("%s: p50 %s, p99 %s, max %s, %d stalls\n", played.label, report.FormatDelay(measured.Delay.Quantile(0.5)),
-			report.FormatDelay(measured.Delay.Quantile(0.99)), report.FormatDelay(measured.Delay.Max()), whole.Stalls)
+		fmt.Printf("%s: p50 %s, p99 %s, max %s, %d stalls, %d discontinuities\n", played.label, report.FormatDelay(measured.Delay.Quantile(0.5)),
+			report.FormatDelay(measured.Delay.Quantile(0.99)), report.FormatDelay(measured.Delay.Max()), whole.Stalls, whole.Discontinuities)
 		violations = errors.Join(violations, whole.Err())
 	}
 	sumIncrease := func(name string, labelPairs ...string) (sum float64) {
@@ -161,6 +169,9 @@ func (t *tree) measureBroadcast(ctx context.Context) error {
 func (t *tree) readMetrics(ctx context.Context) map[string]localcluster.Metrics {
 	scrapes := map[string]localcluster.Metrics{}
 	for _, node := range t.cluster.ListNodes() {
+		if node.GetState() != localcluster.StateRunning {
+			continue
+		}
 		if metrics, err := node.ReadMetrics(ctx); err == nil {
 			scrapes[node.Name] = metrics
 		}
@@ -176,14 +187,30 @@ func (t *tree) runFault(ctx context.Context) error {
 	switch t.Fault {
 	case "block-udp":
 		t.emulator.SetUDPBlocked(true)
-	case "kill-parent":
-		parent, err := t.cluster.GetNode("edge-1").ReadParent(ctx)
+	case "kill":
+		return t.signalPath(ctx, syscall.SIGKILL)
+	case "pause":
+		return t.signalPath(ctx, syscall.SIGSTOP)
+	}
+	return nil
+}
+
+// signalPath signals the nodes of FaultTiers on the path to edge-1.
+func (t *tree) signalPath(ctx context.Context, signal syscall.Signal) (err error) {
+	var targets []*localcluster.Node
+	for node := t.cluster.GetNode("edge-1"); node.Tier != config.TierOrigin; {
+		parent, err := node.ReadParent(ctx)
 		if err != nil {
 			return err
 		}
-		t.cluster.GetNode(parent).Kill()
+		if node = t.cluster.GetNode(parent); slices.Contains(t.FaultTiers, node.Tier) {
+			targets = append(targets, node)
+		}
 	}
-	return nil
+	for _, target := range targets {
+		err = errors.Join(err, target.Signal(signal))
+	}
+	return err
 }
 
 // upgradeNodes drains and restarts one node at a time.

@@ -13,8 +13,9 @@ const (
 	minDeadline = 250 * time.Millisecond
 	// deadlinesPerRecord divides a record's duration, so that a failure on each of three tiers costs less than one record.
 	deadlinesPerRecord = 4
-	// roundTripsPerDeadline covers a request and TCP's slow start.
-	roundTripsPerDeadline = 5
+	// roundTripsPerDeadline covers a request and TCP's slow start. UDP has no slow start, so udpRoundTripsPerDeadline
+	// covers a request and two retransmissions, or the change to TCP.
+	roundTripsPerDeadline, udpRoundTripsPerDeadline = 5, 3
 	// schedulingDelaysPerDeadline covers the times that a record waits for a CPU on one hop. See journal/design/tree/failover-by-progress.md.
 	schedulingDelaysPerDeadline = 8
 	// maxSchedulingDelayRatio is how far the scheduling delays of equally busy machines differ.
@@ -37,7 +38,15 @@ const (
 // computeDeadline returns the deficit at which the source of state has failed to deliver its next record or part.
 func (p *Policy) computeDeadline(state *progress, backoff int) time.Duration {
 	duration := cmp.Or(state.head.PartTarget, state.recordDuration)
-	return max(minDeadline, duration/deadlinesPerRecord, state.source.observation.RoundTripTime*roundTripsPerDeadline)*time.Duration(backoff) + p.overloadMargin
+	return max(minDeadline, duration/deadlinesPerRecord, state.source.getTransportDelay())*time.Duration(backoff) + p.overloadMargin
+}
+
+// getTransportDelay returns how long the link from a healthy parent may delay a record.
+func (p *parent) getTransportDelay() time.Duration {
+	if p.observation.UsesUDP {
+		return p.observation.RoundTripTime * udpRoundTripsPerDeadline
+	}
+	return p.observation.RoundTripTime * roundTripsPerDeadline
 }
 
 // extendForRepair returns the deadline of a parent that is itself waiting for a record. It grows by 60% of deadline for

@@ -174,6 +174,11 @@ func TestDeadlineGrowsWithRoundTripTimeAndOwnLateness(t *testing.T) {
 			observation.RoundTripTime = 200 * time.Millisecond
 			input.Watches["a"] = observation
 		},
+		"round trip on UDP": func(_ *harness, input Input) {
+			observation := input.Watches["a"]
+			observation.RoundTripTime, observation.UsesUDP = 333*time.Millisecond, true
+			input.Watches["a"] = observation
+		},
 		"lateness": func(h *harness, _ Input) { h.lateness = 125 * time.Millisecond },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -97,7 +97,9 @@ type Observation struct {
 	// ByteCount is the number of bytes that have arrived on the connection, the last of them IdleTime ago.
 	ByteCount               uint64
 	IdleTime, RoundTripTime time.Duration
-	Announcement            peer.Announcement
+	// UsesUDP is that of peer.LinkState.
+	UsesUDP      bool
+	Announcement peer.Announcement
 	// AnnouncementAge is the time since the node sent the newest watch message that has arrived.
 	AnnouncementAge time.Duration
 }

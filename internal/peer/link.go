@@ -53,6 +53,8 @@ type LinkState struct {
 	IdleTime  time.Duration
 	// RoundTripTime is the shortest time in which the node has answered on Conn.
 	RoundTripTime time.Duration
+	// UsesUDP is true while the node's bytes arrive on erasure-coded UDP.
+	UsesUDP bool
 	// AnnouncementAge is the time since the node sent the newest message or heartbeat that has arrived on Conn.
 	// It is 0 until a timestamp has arrived.
 	AnnouncementAge time.Duration
@@ -95,6 +97,7 @@ func (l *Link) State() LinkState {
 	state := *l.state.Load()
 	if state.Conn != nil {
 		state.ByteCount, state.RoundTripTime = state.Conn.byteCount.Load(), time.Duration(state.Conn.roundTripTime.Load())
+		state.UsesUDP = state.Conn.socket.ReceivesUDP()
 		state.IdleTime = time.Since(state.Conn.dialedAt) - time.Duration(state.Conn.readAt.Load())
 		if sentAt := l.sentAt.Load(); sentAt != nil {
 			state.AnnouncementAge = time.Since(*sentAt)

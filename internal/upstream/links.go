@@ -47,7 +47,7 @@ func (u *Upstream) observeLinks() map[string]failover.Observation {
 		}
 		observations[name] = failover.Observation{
 			Connected: open.state.Conn != nil, Broken: open.state.Err != nil, Reconnecting: open.state.IsReconnecting,
-			ByteCount: open.state.ByteCount, IdleTime: open.state.IdleTime, RoundTripTime: open.state.RoundTripTime,
+			ByteCount: open.state.ByteCount, IdleTime: open.state.IdleTime, RoundTripTime: open.state.RoundTripTime, UsesUDP: open.state.UsesUDP,
 			Announcement: open.state.Announcement, AnnouncementAge: open.state.AnnouncementAge,
 		}
 	}

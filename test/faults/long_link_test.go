@@ -7,6 +7,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/loadgen/encoder"
+	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/cluster"
 	"github.com/segrelay/segrelay/internal/testutil/network/longlink"
@@ -56,4 +57,25 @@ func TestLongLinksUseUDPUntilItIsBlocked(t *testing.T) {
 	counters := b.readCounters()
 	b.expectSingleFetches(counters)
 	b.expectNoFailover(nil, counters)
+}
+
+func TestSmallStreamPlaysBesideOneThatExceedsTheLink(t *testing.T) {
+	testutil.RunInParallel(t)
+	if !networktest.EnterNamespace(t) {
+		return
+	}
+	emulator, err := longlink.Start()
+	testutil.Must(t, err)
+	// The publisher reaches the origin directly, so only the edge is behind the slow line.
+	b := startTree(t, config.TierSizes{Origins: 1, Shields: 1, Edges: 1}, nil, func(file *config.Cluster) {
+		file.Streams = []config.Stream{{Name: streamName, Prewarm: true}, {Name: smallStreamName, Prewarm: true}}
+		emulator.AttachNode(&file.Nodes[1], packetline.Profile{Delay: 2 * time.Millisecond, BitsPerSecond: 5e6, QueueLimit: 100 * time.Millisecond})
+	})
+	b.startEncoder(encoder.Options{BitrateScale: 1})
+	loadtest.StartEncoder(t, encoder.Options{URL: b.publisher.URL + "/ingest", Streams: []string{smallStreamName}, BitrateScale: 0.01, InitialSegments: 3})
+	time.Sleep(4 * time.Second) // The large stream fills the queues.
+	start := time.Now()
+	b.load = loadtest.StartPlaying(t, 30*time.Second, b.newViewerOptions(4, smallStreamName))
+	time.Sleep(5 * time.Second)
+	t.Log("worst delivery delay", b.stopViewers(start))
 }

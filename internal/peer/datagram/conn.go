@@ -52,6 +52,8 @@ type Counters struct {
 type Conn struct {
 	net.Conn
 	startedAt time.Time
+	// receivesUDP is true if the last bytes that advanced the stream came on UDP.
+	receivesUDP atomic.Bool
 
 	// Only Read uses scanner, and changes isReadFramed.
 	scanner      recordScanner
@@ -120,6 +122,9 @@ func (c *Conn) GetState() (isStarted, usesUDP bool) {
 	defer c.mu.Unlock()
 	return c.sender != nil, c.sender != nil && c.sender.path.isUsable
 }
+
+// ReceivesUDP reports whether the other end sends on UDP, as of its last bytes.
+func (c *Conn) ReceivesUDP() bool { return c.receivesUDP.Load() }
 
 // GetSendRate returns the bytes per second at which UDP or TCP sends at present, or 0 if that is unknown.
 func (c *Conn) GetSendRate() float64 {

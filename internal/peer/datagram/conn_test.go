@@ -147,11 +147,11 @@ func TestStreamContinuesOnTCPWhileUDPIsBlocked(t *testing.T) {
 				if delay := slices.Max(f.sendBursts(t, 20, partSize, time.Second)); delay > test.maxDelay || f.usesUDP() {
 					t.Errorf("expected TCP within %v, got a delay of %v", test.maxDelay, delay)
 				}
-				if count := f.serverCounters.Fallbacks.Load(); count != 1 {
-					t.Errorf("expected one change to TCP, got %d", count)
+				if count := f.serverCounters.Fallbacks.Load(); count != 1 || f.client.ReceivesUDP() {
+					t.Errorf("expected one change to TCP that the receiver notices, got %d", count)
 				}
 				setFilters(nil, nil)
-				if f.sendBursts(t, 5, partSize, time.Second); !f.usesUDP() {
+				if f.sendBursts(t, 5, partSize, time.Second); !f.usesUDP() || !f.client.ReceivesUDP() {
 					t.Error("expected UDP again")
 				}
 			})

@@ -84,6 +84,9 @@ func (c *Conn) receiveChunk(data []byte, offset uint64) error {
 			return err
 		}
 	}
+	if offset+uint64(len(data)) > c.receiver.received.getPrefixEnd() {
+		c.receivesUDP.Store(false)
+	}
 	c.receiver.insert(data, offset)
 	wakeup.Send(c.readable)
 	return nil

@@ -95,8 +95,11 @@ func (c *Conn) receiveBatch(batch []byte, packetSize int, arrivedAt time.Time, a
 		c.sender.isAddressKnown = true
 		c.receiveFrame(plaintext, isNewest, arrivedAt.Sub(c.startedAt))
 	}
-	// Full packets that arrive in order are followed by more, or else by the acknowledgement's timer.
 	addedSize := int(c.receiver.received.getPrefixEnd() - prefixEnd)
+	if addedSize > 0 {
+		c.receivesUDP.Store(true)
+	}
+	// Full packets that arrive in order are followed by more, or else by the acknowledgement's timer.
 	isMidWrite := packetSize >= minPacketSize && len(batch)%packetSize == 0 && addedSize == len(batch)/packetSize*c.sender.symbolSize
 	if unreadSize := c.receiver.countUnreadBytes(); unreadSize >= minWakeSize || unreadSize > 0 && !isMidWrite {
 		wakeup.Send(c.readable)

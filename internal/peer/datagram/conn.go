@@ -52,7 +52,7 @@ type Counters struct {
 type Conn struct {
 	net.Conn
 	startedAt time.Time
-	// receivesUDP is true if the last bytes that advanced the stream came on UDP.
+	// receivesUDP is true if UDP has advanced the stream since the last bytes on TCP.
 	receivesUDP atomic.Bool
 
 	// Only Read uses scanner, and changes isReadFramed.

@@ -6,16 +6,16 @@ import (
 	"time"
 )
 
-// A packet's plaintext is one frame. Integers are big-endian, and times are nanoseconds on the sender's clock.
+// A packet's plaintext is one frame. Integers are big-endian, and times are nanoseconds on the sender's clock, or microseconds if they have 4 bytes.
 //
-//	acknowledgement  kind(1) echo(8) prefixEnd(8) reportCount(1) {train(2) packetCount(2) queueGrowth(4)}* {start(4) end(4)}*
+//	acknowledgement  kind(1) echo(8) prefixEnd(8) reportCount(1) {train(2) packetCount(2) queueGrowth(4) endTransit(4)}* {start(4) end(4)}*
 //	all others       kind(1) sentAt(8) train(2) offset(8) blockSize(4) repairIndex(1) payload
 const (
 	frameHeaderSize           = 24
 	acknowledgementHeaderSize = 18
-	reportSize, spanSize      = 8, 8
+	reportSize, spanSize      = 12, 8
 
-	maxReportCount, maxReportedSpanCount = 16, 96
+	maxReportCount, maxReportedSpanCount = 16, 90
 	// maxOffset keeps sums of offsets and sizes from overflowing.
 	maxOffset = 1 << 62
 )
@@ -82,6 +82,8 @@ type trainReport struct {
 	packetCount int
 	// queueGrowth is how much longer the train's last packets travelled than its fastest one.
 	queueGrowth time.Duration
+	// endTransit is their time in microseconds, plus an unknown constant. It wraps around.
+	endTransit uint32
 }
 
 // acknowledgement is the receiver's state. It does not depend on earlier ones.
@@ -101,6 +103,7 @@ func (a acknowledgement) appendTo(destination []byte) []byte {
 		destination = binary.BigEndian.AppendUint16(destination, report.train)
 		destination = binary.BigEndian.AppendUint16(destination, uint16(report.packetCount))
 		destination = binary.BigEndian.AppendUint32(destination, uint32(report.queueGrowth.Microseconds()))
+		destination = binary.BigEndian.AppendUint32(destination, report.endTransit)
 	}
 	later := a.received[a.received.findFirstEndingAfter(prefixEnd):]
 	for _, held := range later[:min(len(later), maxReportedSpanCount)] {
@@ -116,12 +119,15 @@ func parseAcknowledgement(data []byte) (acknowledgement, error) {
 	}
 	parsed := acknowledgement{echo: time.Duration(binary.BigEndian.Uint64(data[1:]))}
 	prefixEnd, reportCount := binary.BigEndian.Uint64(data[9:]), int(data[17])
-	if data = data[acknowledgementHeaderSize:]; prefixEnd > maxOffset || len(data) < reportCount*reportSize || len(data)%spanSize != 0 {
+	data = data[acknowledgementHeaderSize:]
+	if spansSize := len(data) - reportCount*reportSize; prefixEnd > maxOffset || spansSize < 0 || spansSize%spanSize != 0 {
 		return acknowledgement{}, errMalformedFrame
 	}
 	for range reportCount {
-		queueGrowth := time.Duration(binary.BigEndian.Uint32(data[4:])) * time.Microsecond
-		parsed.reports = append(parsed.reports, trainReport{binary.BigEndian.Uint16(data), int(binary.BigEndian.Uint16(data[2:])), queueGrowth})
+		parsed.reports = append(parsed.reports, trainReport{
+			train: binary.BigEndian.Uint16(data), packetCount: int(binary.BigEndian.Uint16(data[2:])),
+			queueGrowth: time.Duration(binary.BigEndian.Uint32(data[4:])) * time.Microsecond, endTransit: binary.BigEndian.Uint32(data[8:]),
+		})
 		data = data[reportSize:]
 	}
 	if prefixEnd > 0 {

@@ -1,9 +1,11 @@
 package datagram
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/wakeup"
@@ -53,7 +55,7 @@ func (s *recordScanner) findMarker(data []byte) int {
 // readChunks passes the chunks of source to the receiver, and returns the reason for their end.
 func (c *Conn) readChunks(source io.Reader) error {
 	var header [chunkHeaderSize]byte
-	var data []byte
+	var buffer []byte
 	for {
 		if _, err := io.ReadFull(source, header[:]); err != nil {
 			return err
@@ -62,12 +64,14 @@ func (c *Conn) readChunks(source io.Reader) error {
 		if size > maxChunkSize {
 			return fmt.Errorf("chunk of %d bytes: expected at most %d", size, maxChunkSize)
 		}
-		data = append(data[:0], make([]byte, size)...)
-		if _, err := io.ReadFull(source, data); err != nil {
-			return err
-		}
-		if err := c.receiveChunk(data, offset); err != nil {
-			return err
+		// In slow start, a chunk takes several round trips.
+		buffer = slices.Grow(buffer, size)
+		for data := buffer[:size]; len(data) > 0; {
+			count, err := source.Read(data)
+			if err := cmp.Or(c.receiveChunk(data[:count], offset), err); err != nil {
+				return err
+			}
+			data, offset = data[count:], offset+uint64(count)
 		}
 	}
 }
@@ -84,9 +88,7 @@ func (c *Conn) receiveChunk(data []byte, offset uint64) error {
 			return err
 		}
 	}
-	if offset+uint64(len(data)) > c.receiver.received.getPrefixEnd() {
-		c.receivesUDP.Store(false)
-	}
+	c.receivesUDP.Store(false)
 	c.receiver.insert(data, offset)
 	wakeup.Send(c.readable)
 	return nil

@@ -80,7 +80,7 @@ func TestLargestAcknowledgementFitsTheSmallestPacket(t *testing.T) {
 func FuzzFrames(f *testing.F) {
 	source := frame{kind: kindSource, sentAt: 1, offset: 4, payload: []byte("data")}.appendTo(nil)
 	repair := frame{kind: kindRepair, sentAt: 2, blockSize: 8, payload: []byte("code")}.appendTo(nil)
-	acknowledged := acknowledgement{echo: 30e6, reports: []trainReport{{1, 60, 0}}, received: spanSet{{0, 2000}, {4000, 9000}}}.appendTo(nil)
+	acknowledged := acknowledgement{echo: 30e6, reports: []trainReport{{1, 60, 0, 0}}, received: spanSet{{0, 2000}, {4000, 9000}}}.appendTo(nil)
 	f.Add(source, repair, acknowledged)
 	f.Add(acknowledged, repair, source)
 	f.Fuzz(func(t *testing.T, first, second, third []byte) {

@@ -12,7 +12,7 @@ const (
 
 	// The path is congested if consecutive trains build a queue of maxQueueLength, or one loses more than
 	// maxRandomLoss of its packets and a burst of maxRandomLossBurst.
-	maxQueueLength     = 10 * time.Millisecond
+	maxQueueLength     = 20 * time.Millisecond
 	maxRandomLoss      = 0.1
 	maxRandomLossBurst = 8
 	// minTrainLength packets are needed to judge a train that the rate did not limit.
@@ -63,6 +63,7 @@ type rateController struct {
 	// queueLength is what the present run of trains has added to a queue. hadQueue is true if that was too much at the last train.
 	queueLength time.Duration
 	hadQueue    bool
+	endTransit  uint32 // of the last train
 
 	tokens     float64 // in bytes; a packet may be sent unless it is negative
 	refilledAt time.Duration
@@ -83,9 +84,7 @@ func (c *rateController) observeTrain(observed *train, now time.Duration) {
 	if observed.sentCount < minTrainLength && !observed.isPaced {
 		return
 	}
-	if c.queueLength += observed.report.queueGrowth; !observed.followsPrevious {
-		c.queueLength = observed.report.queueGrowth
-	}
+	c.measureQueue(observed)
 	hadQueue, hasQueue, usedPresentRate := c.hadQueue, c.queueLength > maxQueueLength, observed.firstSentAt >= c.changedAt
 	c.hadQueue = hasQueue
 	switch {
@@ -98,6 +97,17 @@ func (c *rateController) observeTrain(observed *train, now time.Duration) {
 		c.growthStep = min(c.growthStep+1, growthStepCount)
 		progress := float64(c.growthStep) / growthStepCount
 		c.setRate(c.rate*(1+maxGrowth*progress*progress), now)
+	}
+}
+
+func (c *rateController) measureQueue(observed *train) {
+	report := observed.report
+	if report.packetCount == 0 {
+		return
+	}
+	c.queueLength += time.Duration(int32(report.endTransit-c.endTransit)) * time.Microsecond
+	if c.endTransit = report.endTransit; !observed.followsPrevious || c.queueLength < report.queueGrowth {
+		c.queueLength = report.queueGrowth
 	}
 }
 

@@ -162,7 +162,7 @@ func (r *receiver) buildAcknowledgement() acknowledgement {
 	built := acknowledgement{echo: r.echo, received: r.received}
 	for _, arriving := range r.trains {
 		endTransit := slices.Min(arriving.lastTransits[:min(arriving.inOrderCount, transitSampleCount)])
-		built.reports = append(built.reports, trainReport{arriving.train, arriving.packetCount, endTransit - arriving.minTransit})
+		built.reports = append(built.reports, trainReport{arriving.train, arriving.packetCount, endTransit - arriving.minTransit, uint32(endTransit.Microseconds())})
 	}
 	r.acknowledgeAt = never
 	return built

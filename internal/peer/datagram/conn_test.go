@@ -95,6 +95,24 @@ func TestRateIsBoundedAndFollowsTheBottleneck(t *testing.T) {
 	})
 }
 
+func TestStreamSharesACongestedLinkWithTCP(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const linkRate, burstCount = 100e6, 30
+		f := newFixture(t, packetline.Profile{Delay: 40 * time.Millisecond, BitsPerSecond: linkRate, QueueLimit: 80 * time.Millisecond}, 1)
+		flows := newCUBICFlows(4, 0)
+		f.downstream.configure(func(r *simulatedRoute) { r.crossTraffic = flows })
+		time.Sleep(setUpDuration)
+		if delay := f.sendBursts(t, burstCount, referenceBurstSize, time.Second)[burstCount*9/10]; delay > time.Second {
+			t.Errorf("expected the stream to keep up, got a delay of %v", delay)
+		}
+		f.downstream.configure(func(*simulatedRoute) {
+			if share := float64(flows.byteCount) * 8 / f.client.getTime().Seconds() / linkRate; share < 0.65 {
+				t.Errorf("expected four TCP flows to keep at least 65%% of the link, got %.2f", share)
+			}
+		})
+	})
+}
+
 func TestShortOutageDoesNotCollapseTheRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t, newLongProfile(longRoundTrip, 0))

@@ -31,6 +31,8 @@ type simulatedRoute struct {
 	mu      sync.Mutex
 	line    *packetline.Line
 	packets packetline.Queue
+	// crossTraffic, if set, shares line.
+	crossTraffic *cubicFlows
 	// filter, if set, returns the packets that replace one.
 	filter func(packet []byte) [][]byte
 }
@@ -38,6 +40,9 @@ type simulatedRoute struct {
 func (r *simulatedRoute) sendBatch(batch []byte, packetSize int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.crossTraffic != nil {
+		r.crossTraffic.advance(r.line, r.destination.getTime())
+	}
 	for sent := range slices.Chunk(bytes.Clone(batch), packetSize) {
 		packets := [][]byte{sent}
 		if r.filter != nil {

@@ -1,6 +1,9 @@
 package datagram
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // Media comes in bursts, so the sender looks for the rate at which a burst passes without a queue, not for a window.
 // It measures trains: packets sent without a pause. Loss alone does not lower the rate unless it exceeds what repair
@@ -15,6 +18,10 @@ const (
 	maxQueueLength     = 20 * time.Millisecond
 	maxRandomLoss      = 0.1
 	maxRandomLossBurst = 8
+	// Bulk TCP flows keep a queue that rises and falls whatever this sender does, and yielding to each rise would starve
+	// the stream. Beside them and below minHeadroom times the mean rate, a queue counts only if it also stretches a train by maxStretch.
+	minHeadroom, maxStretch = 4, 0.25
+	meanRateTimeConstant    = 4 * time.Second
 	// minTrainLength packets are needed to judge a train that the rate did not limit.
 	minTrainLength = 32
 	// timingError is added to the duration of a train, because network cards and timers deliver packets in batches.
@@ -50,6 +57,11 @@ func (t *train) getDeliveryRate() float64 {
 	return float64(t.byteCount) * float64(t.report.packetCount) / float64(t.sentCount) / duration.Seconds()
 }
 
+// getStretch returns the share of the train's arrival time that a queue added.
+func (t *train) getStretch() float64 {
+	return float64(t.report.queueGrowth) / float64(t.lastSentAt-t.firstSentAt+t.report.queueGrowth+timingError)
+}
+
 func (t *train) hasExcessLoss() bool {
 	return float64(t.sentCount-t.report.packetCount) > maxRandomLoss*float64(t.sentCount)+maxRandomLossBurst
 }
@@ -60,11 +72,11 @@ type rateController struct {
 	changedAt, reducedAt time.Duration
 	// growthStep counts the increases since the last congestion, up to growthStepCount.
 	growthStep int
-	// queueLength is what the present run of trains has added to a queue. hadQueue is true if that was too much at the last train.
-	queueLength time.Duration
-	hadQueue    bool
-	endTransit  uint32 // of the last train
+	queue      queueEstimate
+	hadQueue   bool // the last judged train built a queue
 
+	// meanRate is that of the packets, pauses included, at refilledAt.
+	meanRate   float64
 	tokens     float64 // in bytes; a packet may be sent unless it is negative
 	refilledAt time.Duration
 }
@@ -75,7 +87,7 @@ func newRateController() rateController {
 
 // observeTrain takes the trains in the order in which they were sent.
 func (c *rateController) observeTrain(observed *train, now time.Duration) {
-	if observed.isCalibration {
+	if c.queue.observeTrain(observed); observed.isCalibration {
 		if c.growthStep == growthStepCount {
 			c.setRate(max(c.rate, drainFactor*observed.getDeliveryRate()), now)
 		}
@@ -84,8 +96,11 @@ func (c *rateController) observeTrain(observed *train, now time.Duration) {
 	if observed.sentCount < minTrainLength && !observed.isPaced {
 		return
 	}
-	c.measureQueue(observed)
-	hadQueue, hasQueue, usedPresentRate := c.hadQueue, c.queueLength > maxQueueLength, observed.firstSentAt >= c.changedAt
+	queueShare := float64(c.queue.addedLength) / float64(maxQueueLength)
+	if c.queue.isShared(now) && c.rate < minHeadroom*c.meanRate {
+		queueShare = min(queueShare, observed.getStretch()/maxStretch)
+	}
+	hadQueue, hasQueue, usedPresentRate := c.hadQueue, queueShare > 1, observed.firstSentAt >= c.changedAt
 	c.hadQueue = hasQueue
 	switch {
 	case hasQueue && hadQueue:
@@ -93,26 +108,15 @@ func (c *rateController) observeTrain(observed *train, now time.Duration) {
 	case hasQueue, observed.hasExcessLoss() && observed.firstSentAt >= c.reducedAt:
 		// The cause may be a single delay or a short outage, which says nothing about the path's rate.
 		c.reduceRate(max(drainFactor*observed.getDeliveryRate(), c.rate/2), now)
-	case observed.isPaced && usedPresentRate && c.queueLength < maxQueueLength/2:
+	case observed.isPaced && usedPresentRate && queueShare < 0.5:
 		c.growthStep = min(c.growthStep+1, growthStepCount)
 		progress := float64(c.growthStep) / growthStepCount
 		c.setRate(c.rate*(1+maxGrowth*progress*progress), now)
 	}
 }
 
-func (c *rateController) measureQueue(observed *train) {
-	report := observed.report
-	if report.packetCount == 0 {
-		return
-	}
-	c.queueLength += time.Duration(int32(report.endTransit-c.endTransit)) * time.Microsecond
-	if c.endTransit = report.endTransit; !observed.followsPrevious || c.queueLength < report.queueGrowth {
-		c.queueLength = report.queueGrowth
-	}
-}
-
 func (c *rateController) reduceRate(rate float64, now time.Duration) {
-	c.growthStep, c.queueLength, c.reducedAt = 0, 0, now
+	c.growthStep, c.queue.addedLength, c.reducedAt = 0, 0, now
 	c.setRate(min(rate, c.rate), now)
 }
 
@@ -123,6 +127,7 @@ func (c *rateController) setRate(rate float64, now time.Duration) {
 
 func (c *rateController) refill(now time.Duration) {
 	c.tokens = min(c.tokens+c.rate*(now-c.refilledAt).Seconds(), max(c.rate*pacingQuantum.Seconds(), minBurstSize))
+	c.meanRate *= math.Exp(-float64(now-c.refilledAt) / float64(meanRateTimeConstant))
 	c.refilledAt = now
 }
 
@@ -138,4 +143,5 @@ func (c *rateController) getSendTime() time.Duration {
 func (c *rateController) spend(byteCount int, now time.Duration) {
 	c.refill(now)
 	c.tokens -= float64(byteCount)
+	c.meanRate += float64(byteCount) / meanRateTimeConstant.Seconds()
 }

@@ -151,11 +151,8 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 	latest.isOverbooked = m.Limits.IsMeasured && m.Load.Count >= minViewerCount && m.Budget.computeUtilization(m.Load.sumExpectedDemand()) > startShare
 	c.latest.Store(latest)
 
-	if latest.decision.IsLate {
-		shedding = Shedding{&latest.Budget, m.Load.Watching, m.Load.Watching, latest.decision.MustStepDown}
-	}
 	if m.Limits.IsMeasured {
 		sendRate = cmp.Or(e.link.getSendRate(), e.proxy.computeSurgeRate(&m.Limits, m.Load))
 	}
-	return sendRate, shedding
+	return sendRate, newShedding(latest.decision, &latest.Measurements)
 }

@@ -119,8 +119,9 @@ type Decision struct {
 // The excess follows from the load that remains and the present budget, never from the lag. So it ends as soon as enough viewers
 // have left or the budget has returned, however far behind the others still are.
 func Decide(previous Decision, m *Measurements) Decision {
-	// A node that has just been late knows that the fault is its own, so it also sheds its last few sessions.
-	isEnforced := m.Limits.IsMeasured && (m.Load.Count >= minViewerCount || previous.WasLate && m.Limits.ReserveRatio > 0)
+	// A few viewers say little about the node, but if they keep falling behind, a move costs them less than staying.
+	mayMoveFew := m.Limits.ReserveRatio > 0 && (previous.WasLate || m.Lag >= stepDownLag)
+	isEnforced := m.Limits.IsMeasured && (m.Load.Count >= minViewerCount || mayMoveFew)
 	utilization, hasRecentLag := m.Budget.computeUtilization(m.Load.Watching), m.OnTimeDuration < recoveryTime
 	isFallingBehind := m.Lag >= lateLag && utilization > sustainableShare
 	staysBehind := m.BacklogAge >= standingBacklogAge && utilization > standingShare
@@ -212,18 +213,28 @@ const (
 // Shedding divides Decision.Excess among the sessions. The zero value selects none.
 type Shedding struct {
 	budget *Budget
+	// keptShare of the budget remains in use.
+	keptShare float64
 	// afterMoves and afterStepDowns are the load that remains if the selected sessions move, or if they step down.
 	afterMoves, afterStepDowns Demand
 	mustStepDown               bool
 }
 
+func newShedding(decision Decision, m *Measurements) Shedding {
+	if decision.Excess == 0 {
+		return Shedding{}
+	}
+	load := m.Load.Watching
+	return Shedding{&m.Budget, (1 - decision.Excess) * m.Budget.computeUtilization(load), load, load, decision.MustStepDown}
+}
+
 // IsComplete reports whether the selected sessions cover the excess.
 func (s *Shedding) IsComplete() bool {
-	return s.budget == nil || !s.needsStepDowns() && s.budget.computeUtilization(s.afterMoves) <= switchShare
+	return s.budget == nil || !s.needsStepDowns() && s.budget.computeUtilization(s.afterMoves) <= s.keptShare
 }
 
 func (s *Shedding) needsStepDowns() bool {
-	return s.mustStepDown && s.budget.computeUtilization(s.afterStepDowns) > switchShare
+	return s.mustStepDown && s.budget.computeUtilization(s.afterStepDowns) > s.keptShare
 }
 
 // SelectAction takes the next session to go, unless IsComplete. minDemand is that of the session's lowest rendition.

@@ -54,7 +54,7 @@ func TestStandingBacklogMovesTheExcessWithoutStepDowns(t *testing.T) {
 
 func TestSheddingSelectsOnlyTheExcessOfPhones(t *testing.T) {
 	m := measurePhones(4000, 0.4, lateLag)
-	shedding, count := Shedding{budget: &m.Budget, afterMoves: m.Load.Watching}, 0
+	shedding, count := newShedding(Decide(Decision{}, m), m), 0
 	for ; !shedding.IsComplete(); count++ {
 		shedding.SelectAction(Claim{Demand: phoneDemand}, phoneDemand)
 	}

@@ -19,9 +19,6 @@ func (s *Session) GetMoveReason() admission.MoveReason {
 	return admission.MoveNone
 }
 
-// ShouldMove reports whether GetMoveReason has a reason.
-func (s *Session) ShouldMove() bool { return s.GetMoveReason() != admission.MoveNone }
-
 // ReserveLowestRendition activates a session whose playlist no edge had room for, if it fits with its lowest
 // rendition once others step down too. It reports whether it did.
 func (s *Session) ReserveLowestRendition(now time.Time) bool {

@@ -433,7 +433,7 @@ func TestOnlyASharedSlowdownBehindAProxyMakesTheNodeLate(t *testing.T) {
 			}
 			return 100 * time.Millisecond
 		})
-		if actual != test.expected || sessions[0].ShouldMove() {
+		if actual != test.expected || sessions[0].GetMoveReason() != admission.MoveNone {
 			t.Errorf("%s: expected lateness %t that spares the oldest session, got %t", test.name, test.expected, actual)
 		}
 	}

@@ -127,7 +127,7 @@ func (v *simulatedViewer) requestJoin() {
 
 func (v *simulatedViewer) requestPlaylist() {
 	e := v.edge
-	if v.canMove && v.session.ShouldMove() {
+	if v.canMove && v.session.GetMoveReason() != admission.MoveNone {
 		v.session.Release(e.now)
 		v.nextRequest, v.bufferEnd, v.wasReduced = nil, time.Time{}, true
 		return

@@ -5,7 +5,7 @@ import "time"
 const (
 	// A queue of minForeignLength that this sender did not build shows other traffic, for foreignQueueMemory.
 	minForeignLength   = 5 * time.Millisecond
-	foreignQueueMemory = 10 * time.Second
+	foreignQueueMemory = 30 * time.Second
 	// The lowest transit time rises by the elapsed time over baselineDriftDivisor, which exceeds the drift between two clocks.
 	baselineDriftDivisor = 2000
 )

@@ -20,9 +20,9 @@ const (
 	maxRandomLossBurst = 8
 	// Bulk TCP flows keep a queue that rises and falls whatever this sender does, and yielding to each rise would starve
 	// the stream. Beside them and below minHeadroom times the mean rate, a queue counts only if it also stretches a train by maxStretch.
-	minHeadroom, maxStretch = 4, 0.25
+	minHeadroom, maxStretch = 4, 0.4
 	meanRateTimeConstant    = 4 * time.Second
-	// minTrainLength packets are needed to judge a train that the rate did not limit.
+	// minTrainLength packets are needed to measure a rate. A shorter train counts only if the rate limited it.
 	minTrainLength = 32
 	// timingError is added to the duration of a train, because network cards and timers deliver packets in batches.
 	timingError = 500 * time.Microsecond
@@ -100,7 +100,8 @@ func (c *rateController) observeTrain(observed *train, now time.Duration) {
 	if c.queue.isShared(now) && c.rate < minHeadroom*c.meanRate {
 		queueShare = min(queueShare, observed.getStretch()/maxStretch)
 	}
-	hadQueue, hasQueue, usedPresentRate := c.hadQueue, queueShare > 1, observed.firstSentAt >= c.changedAt
+	hadQueue, usedPresentRate := c.hadQueue, observed.firstSentAt >= c.changedAt
+	hasQueue := queueShare > 1 && observed.sentCount >= minTrainLength // A shorter train's rate is that of the jitter.
 	c.hadQueue = hasQueue
 	switch {
 	case hasQueue && hadQueue:

@@ -18,6 +18,8 @@ const (
 	// requestTimeout is that of players with default settings.
 	requestTimeout = 10 * time.Second
 	sweepInterval  = 500 * time.Millisecond
+	// maxNoise is the most that a hypervisor was seen to take in one second.
+	maxNoise = 0.66
 	// lineRate is the bytes a second of a viewer's line.
 	lineRate = 50e6 / 8
 )
@@ -28,7 +30,9 @@ type edge struct {
 	name      string
 	coreCount float64
 	// speed is the share of the CPU that a fault leaves.
-	speed    float64
+	speed float64
+	// noise is the share that scenario.noiseShare takes in the present second.
+	noise    float64
 	isDown   bool
 	limits   admission.Limits
 	random   *rand.Rand
@@ -58,9 +62,8 @@ type process struct {
 
 	queue    scheduler.Queue
 	deferred scheduler.DeferredQueue
-	// open holds the viewers whose request is here. Of them, waiters wait for a deadline or the segment after listedMSN.
+	// open holds the viewers whose request is here. Of them, waiters wait for a deadline or for media.
 	open, waiters []*viewer
-	listedMSN     uint64
 	usage         admission.Usage
 	// caughtUpAt is the latest time at which no work for a session was queued.
 	caughtUpAt time.Time
@@ -101,6 +104,9 @@ func (e *edge) runStep() {
 	if stepStart.Sub(startTime)%admission.TickInterval == 0 {
 		e.tick()
 	}
+	if stepStart.Sub(startTime)%time.Second == 0 {
+		e.noise = min(e.noiseShare*e.random.ExpFloat64(), maxNoise)
+	}
 	if stepStart.Sub(startTime)%sweepInterval == 0 {
 		e.sweepRequests()
 	}
@@ -130,7 +136,7 @@ func (e *edge) idleFor(duration time.Duration) {
 
 // computeElapsedTime returns how long a cohort's work of cost takes. A generator first uses idle time, which the edge cannot see.
 func (e *edge) computeElapsedTime(cost time.Duration) time.Duration {
-	elapsed := float64(cost) * float64(e.cohortSize) / (e.coreCount * e.speed * (1 - e.stealShare))
+	elapsed := float64(cost) * float64(e.cohortSize) / (e.coreCount * e.speed * (1 - e.stealShare) * (1 - e.noise))
 	if e.generatorBacklog > e.segmentDuration/2 {
 		return time.Duration(elapsed * (1 + e.generatorCostRatio))
 	}
@@ -210,25 +216,29 @@ func (e *edge) runTask(task *scheduler.Task) {
 	}
 }
 
-// holdRequest handles the request of v again at deadline. With awaitsSegment, it does so at the next segment instead.
-func (e *edge) holdRequest(v *viewer, deadline time.Time, awaitsSegment bool) {
-	v.stage, v.deadline, v.awaitsSegment = stageWaiting, deadline, awaitsSegment
+// holdRequest handles the request of v again at deadline. With awaitsMedia, it does so at the next segment or part instead.
+func (e *edge) holdRequest(v *viewer, deadline time.Time, awaitsMedia bool) {
+	v.stage, v.deadline, v.awaitsMedia = stageWaiting, deadline, awaitsMedia
 	v.waitCount++
 	e.waiters = append(e.waiters, v)
 }
 
 func (e *edge) wakeWaiters() {
-	newestMSN := e.getNewestMSN(e.fleet.now)
-	hasNewSegment := newestMSN > e.listedMSN
-	if e.listedMSN = newestMSN; !hasNewSegment && e.fleet.now.Sub(startTime)%(2*stepDuration) != 0 {
+	hasListed := func(unitDuration time.Duration) bool {
+		return (e.fleet.now.Sub(startTime)+time.Hour)%unitDuration < stepDuration
+	}
+	hasNewSegment, hasNewPart := hasListed(e.segmentDuration), e.partShare > 0 && hasListed(partDuration)
+	if !hasNewSegment && e.fleet.now.Sub(startTime)%(2*stepDuration) != 0 {
 		return
 	}
 	e.waiters = slices.DeleteFunc(e.waiters, func(v *viewer) bool {
 		switch {
-		case v.awaitsSegment && hasNewSegment:
+		case v.awaitsMedia && v.usesParts() && hasNewPart:
+			e.queueRequest(v)
+		case v.awaitsMedia && hasNewSegment:
 			v.stage = stageDeferred
 			e.deferred.Defer(&v.task, v.roundTripTime, e.now)
-		case !v.awaitsSegment && !v.deadline.After(e.now):
+		case !v.awaitsMedia && !v.deadline.After(e.now):
 			e.queueRequest(v)
 		default:
 			return false
@@ -251,7 +261,7 @@ func (e *edge) queueSegment(v *viewer, byteCount int, schedule session.Schedule)
 		class = scheduler.ClassStarting
 	}
 	priority := scheduler.PrioritizeResponse(class, e.now, schedule.DueAt, byteCount, path)
-	if v.nextMSN < e.listedMSN && class == scheduler.ClassPlaying {
+	if !v.usesParts() && v.nextIndex < e.findNewestIndex(v.unitDuration) && class == scheduler.ClassPlaying {
 		priority = scheduler.PrioritizeCatchUp(e.now, schedule.DueAt, byteCount, path)
 	} else if e.isOverloaded() {
 		priority.StartBy = priority.StartBy.Add(scheduler.ComputeSpareTime(e.now, schedule.DueAt))

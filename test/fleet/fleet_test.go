@@ -40,7 +40,9 @@ type fleet struct {
 	result       *result
 }
 
-func formatZone(index int) string { return fmt.Sprintf("continent-%d/city-%d", index%3, index) }
+func (s *scenario) formatZone(index int) string {
+	return fmt.Sprintf("continent-%d/city-%d", index%s.continentCount, index)
+}
 
 func computeStep(at time.Time) int { return int((at.Sub(startTime) + stepDuration - 1) / stepDuration) }
 
@@ -53,7 +55,8 @@ func runScenario(s scenario) *result {
 	var listed []routing.Edge
 	for index := range s.zoneCount * s.edgesPerZone {
 		name := fmt.Sprint("edge-", index)
-		listed = append(listed, routing.Edge{Name: name, URL: name, Host: name, Zone: formatZone(index % s.zoneCount), HasMeasuredSize: s.maxViewers == 0})
+		listed = append(listed, routing.Edge{Name: name, URL: name, Host: name, Zone: s.formatZone(index % s.zoneCount), HasMeasuredSize: s.maxViewers == 0})
+		listed[index].HasZoneReserve = s.hasZoneReserve
 	}
 	f.network = routing.NewNetwork(listed)
 	regionals := f.startUpperTiers()
@@ -61,7 +64,7 @@ func runScenario(s scenario) *result {
 		e := &edge{fleet: f, name: self.Name, coreCount: s.coreCounts[index/s.zoneCount%len(s.coreCounts)], speed: 1}
 		e.random = rand.New(rand.NewPCG(s.seed, uint64(index+1)))
 		e.limits = admission.Limits{MaxViewers: s.maxViewers / s.cohortSize, IsMeasured: true}
-		e.limits.ReserveRatio = routing.ComputeReserveRatio(self, slices.Delete(slices.Clone(listed), index, index+1), false, func(routing.Edge) float64 { return 1 })
+		e.limits.ReserveRatio = routing.ComputeReserveRatio(self, slices.Delete(slices.Clone(listed), index, index+1), s.hasZoneReserve, func(routing.Edge) float64 { return 1 })
 		e.treeNode = loadtabletest.Node{Name: e.name, Ranking: rotate(regionals[index%s.zoneCount], index/s.zoneCount), ExchangeOwnLoad: e.exchangeLoads}
 		e.startProcess()
 		f.edges, f.byName[e.name] = append(f.edges, e), e
@@ -90,9 +93,10 @@ func (f *fleet) addViewers(from time.Duration, viewerCount int, joinRate float64
 			zoneIndex = f.random.IntN(f.zoneCount)
 		}
 		v := &viewer{
-			zone: formatZone(zoneIndex), level: referenceLevels[index%len(referenceLevels)], isForgetful: f.random.Float64() < f.forgetfulShare,
-			roundTripTime: 2*stepDuration + time.Duration(f.random.ExpFloat64()*float64(25*time.Millisecond)),
+			zone: f.formatZone(zoneIndex), level: referenceLevels[index%len(referenceLevels)], isForgetful: f.random.Float64() < f.forgetfulShare,
+			roundTripTime: 2*stepDuration + time.Duration(f.random.ExpFloat64()*float64(f.meanExtraRoundTrip)),
 		}
+		v.requestsParts = f.partShare > 0 && f.random.Float64() < f.partShare
 		f.viewers = append(f.viewers, v)
 		f.schedule(from+time.Duration(float64(index*f.cohortSize)/joinRate*float64(time.Second)), func() {
 			f.edges[f.random.IntN(len(f.edges))].startJoin(v, f.now)
@@ -135,11 +139,11 @@ func (f *fleet) runStep() {
 // firstMSN is the newest segment at startTime.
 const firstMSN = 100
 
-// getNewestMSN returns the newest segment that the edges hold at the given time.
-func (f *fleet) getNewestMSN(at time.Time) uint64 {
-	return uint64((at.Sub(startTime) + firstMSN*f.segmentDuration) / f.segmentDuration)
+// findNewestIndex returns the newest segment or part that the edges hold. Both are numbered from the start of segment 0.
+func (f *fleet) findNewestIndex(unitDuration time.Duration) uint64 {
+	return uint64((f.now.Sub(startTime)+(firstMSN+1)*f.segmentDuration)/unitDuration) - 1
 }
 
-func (f *fleet) getListingTime(msn uint64) time.Time {
-	return startTime.Add(time.Duration(int64(msn)-firstMSN) * f.segmentDuration)
+func (f *fleet) getListingTime(index uint64, unitDuration time.Duration) time.Time {
+	return startTime.Add(time.Duration(index+1)*unitDuration - (firstMSN+1)*f.segmentDuration)
 }

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"strconv"
 	"time"
 
@@ -13,14 +14,14 @@ import (
 
 const streamName = "final"
 
-// describeMedia returns the demand of a whole cohort.
-func (e *edge) describeMedia(level int, msn uint64) *session.Media {
+// describeMedia returns the demand of a whole cohort that fetches a unit of media every unitDuration.
+func (e *edge) describeMedia(level int, unitDuration time.Duration) *session.Media {
 	describeDemand := func(level int) admission.Demand {
 		size := float64(e.cohortSize)
-		return admission.Demand{ByteRate: size * e.bitrateScale * referenceLadder[level], RequestRate: size * 2 / e.segmentDuration.Seconds()}
+		return admission.Demand{ByteRate: size * e.bitrateScale * referenceLadder[level], RequestRate: size * 2 / unitDuration.Seconds()}
 	}
 	return &session.Media{
-		Rendition: strconv.Itoa(level), MSN: msn, IsVariant: true, Duration: e.segmentDuration, Demand: describeDemand(level), MinDemand: describeDemand(0),
+		Rendition: strconv.Itoa(level), MSN: e.findNewestIndex(e.segmentDuration), IsVariant: true, Duration: e.segmentDuration, Demand: describeDemand(level), MinDemand: describeDemand(0),
 		MeasuredRate: e.encodedShare * describeDemand(level).ByteRate, StreamRate: 2 * describeDemand(len(referenceLadder)-1).ByteRate,
 	}
 }
@@ -77,8 +78,11 @@ func (e *edge) handleRequest(v *viewer) {
 		e.servePlaylist(v)
 		return
 	}
-	media := e.describeMedia(v.level, v.nextMSN)
-	byteCount := int(media.MeasuredRate * e.segmentDuration.Seconds())
+	media, unitCount := e.describeMedia(v.level, v.unitDuration), uint64(e.segmentDuration/v.unitDuration)
+	if media.MSN = v.nextIndex / unitCount; v.usesParts() {
+		media.PartDuration, media.PartIndex, media.IsOlderPart = partDuration, int(v.nextIndex%unitCount), v.nextIndex < e.findNewestIndex(partDuration)
+	}
+	byteCount := int(media.MeasuredRate * v.unitDuration.Seconds())
 	if schedule := v.session.RequestSegment(media, byteCount, v.roundTripTime, e.now); schedule.RetryDelay > 0 {
 		e.holdRequest(v, e.now.Add(schedule.RetryDelay), false)
 	} else {
@@ -87,7 +91,11 @@ func (e *edge) handleRequest(v *viewer) {
 }
 
 func (e *edge) serveJoin(v *viewer) {
-	media, waitTime := e.describeMedia(len(referenceLadder)-1, e.listedMSN), e.now.Sub(v.receivedAt)
+	unitDuration, highestLevel := cmp.Or(v.unitDuration, e.segmentDuration), len(referenceLadder)-1
+	if v.token == "" && v.requestsParts && e.controller.HasRoomForParts(e.describeMedia(highestLevel, partDuration).Demand) {
+		unitDuration = partDuration
+	}
+	media, waitTime := e.describeMedia(highestLevel, unitDuration), e.now.Sub(v.receivedAt)
 	join := routing.Join{ViewerZone: v.zone, Via: v.via, WaitTime: waitTime, NeedsRedirect: v.via == nil}
 	e.controller.ExpectJoin(media.Demand)
 	route := e.router.RouteJoin(join)
@@ -98,6 +106,7 @@ func (e *edge) serveJoin(v *viewer) {
 			return
 		}
 		if !isHeld && !e.router.IsRestoringReserve() && e.sessions.Join(streamName, media, e.now, func() string { return e.issueToken(v) }) {
+			v.unitDuration = unitDuration
 			e.respond(v, answer{})
 			return
 		}
@@ -135,10 +144,14 @@ func (e *edge) issueToken(v *viewer) string {
 }
 
 func (e *edge) servePlaylist(v *viewer) {
-	described, media := v.described, e.describeMedia(v.level, e.listedMSN)
+	described, media := v.described, e.describeMedia(v.level, v.unitDuration)
 	described.Via = v.via
-	awaitedMSN := v.listedMSN + min(v.listedMSN, 1)
-	if e.redirectSession(v, described, routing.Reload{SegmentDuration: e.segmentDuration, LastMSN: e.listedMSN, AwaitedMSN: awaitedMSN}) {
+	awaitedIndex := v.newestIndex + min(v.newestIndex, 1)
+	reload := routing.Reload{SegmentDuration: e.segmentDuration, LastMSN: media.MSN, AwaitedMSN: awaitedIndex / uint64(e.segmentDuration/v.unitDuration)}
+	if v.usesParts() {
+		v.session.UseParts()
+	}
+	if e.redirectSession(v, described, reload) {
 		return
 	}
 	if !v.isAdmitted {
@@ -152,7 +165,7 @@ func (e *edge) servePlaylist(v *viewer) {
 		}
 		v.isAdmitted = true
 	}
-	if awaitedMSN > e.listedMSN {
+	if awaitedIndex > e.findNewestIndex(v.unitDuration) {
 		v.session.HoldPlaylist(media, e.now.Add(3*e.segmentDuration), e.now)
 		e.holdRequest(v, time.Time{}, true)
 		return

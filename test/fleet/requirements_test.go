@@ -179,6 +179,6 @@ func TestSurgeForOneZoneStartsWithinTwoSeconds(t *testing.T) {
 func newSurge(edgesPerZone, viewerCount int, joinRate float64, segmentDuration time.Duration) scenario {
 	s := newScenario(10, edgesPerZone, viewerCount)
 	s.joinRate, s.hotShare, s.stealShare, s.segmentDuration = joinRate, 0.5, 0.1, segmentDuration
-	s.duration = time.Duration(float64(viewerCount)/joinRate)*time.Second + 10*time.Second
+	s.continentCount, s.duration = 1, time.Duration(float64(viewerCount)/joinRate)*time.Second+10*time.Second
 	return s
 }

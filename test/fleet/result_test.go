@@ -18,6 +18,10 @@ type counters struct {
 	longestGap, longestFailoverGap time.Duration
 	// delays run from the listing of a segment on the edges to its last byte. startupTimes include any refusals.
 	delays, startupTimes []time.Duration
+	// The stalls and delays of viewers of parts count only here.
+	partStallCount int
+	partStallTime  time.Duration
+	partDelays     []time.Duration
 }
 
 func (c *counters) add(other *counters) {
@@ -28,6 +32,8 @@ func (c *counters) add(other *counters) {
 	c.abortCount, c.rejoinCount = c.abortCount+other.abortCount, c.rejoinCount+other.rejoinCount
 	c.stallTime, c.longestGap, c.busyTime = c.stallTime+other.stallTime, max(c.longestGap, other.longestGap), c.busyTime+other.busyTime
 	c.longestFailoverGap = max(c.longestFailoverGap, other.longestFailoverGap)
+	c.partStallCount, c.partStallTime = c.partStallCount+other.partStallCount, c.partStallTime+other.partStallTime
+	c.partDelays = append(c.partDelays, other.partDelays...)
 	c.delays, c.startupTimes = append(c.delays, other.delays...), append(c.startupTimes, other.startupTimes...)
 }
 
@@ -110,12 +116,17 @@ func (r *result) computeUsedShare(s second) float64 {
 }
 
 func (r *result) formatSecond(s second) string {
-	size := r.cohortSize
+	size, partText := r.cohortSize, ""
+	if r.partShare > 0 {
+		viewerTime := time.Duration(max(len(s.partDelays), 1)) * partDuration
+		partText = fmt.Sprintf("; parts: %d stalls, %.4f%% of the time, p99 delay %v",
+			size*s.partStallCount, 100*s.partStallTime.Seconds()/viewerTime.Seconds(), computeP99(s.partDelays))
+	}
 	return fmt.Sprintf("%d play (%.0f%% of capacity), %d are stalled, %d wait; %d stalls of %.0f s, longest gap %.1f s; p99 delay %v, startup %v; "+
-		"%d moves, %d step-downs, %d handshakes, %d closed; refused %d joins, %d sessions; %d timeouts, %d aborts, %d rejoins; %d late edges",
+		"%d moves, %d step-downs, %d handshakes, %d closed; refused %d joins, %d sessions; %d timeouts, %d aborts, %d rejoins; %d late edges%s",
 		size*s.playingCount, 100*r.computeUsedShare(s), size*s.stalledCount, size*s.waitingCount, size*s.stallCount, float64(size)*s.stallTime.Seconds(),
 		s.longestGap.Seconds(), computeP99(s.delays), computeP99(s.startupTimes), size*s.moveCount, size*s.stepDownCount, size*s.handshakeCount, size*s.closedHandshakeCount,
-		size*s.refusedJoinCount, size*s.refusedSessionCount, size*s.timeoutCount, size*s.abortCount, size*s.rejoinCount, s.lateEdgeCount)
+		size*s.refusedJoinCount, size*s.refusedSessionCount, size*s.timeoutCount, size*s.abortCount, size*s.rejoinCount, s.lateEdgeCount, partText)
 }
 
 // formatTimeline returns one line for each second, with the viewers of the first edges.

@@ -23,15 +23,21 @@ var (
 type scenario struct {
 	seed                    uint64
 	zoneCount, edgesPerZone int
+	// The zones of one continent share their load. bench/scale has one.
+	continentCount int
 	// coreCounts is repeated over the edges of each zone.
 	coreCounts []float64
 	costs      costs
 	// stealShare of every CPU goes to other tenants.
 	stealShare float64
+	// noiseShare more is lost on average, drawn for each edge and second from an exponential distribution.
+	noiseShare float64
 	// generatorCostRatio is the CPU time that a load generator on the edge's cores spends for each second of the edge's.
 	generatorCostRatio float64
 	// maxViewers is each edge's configured limit, or 0.
 	maxViewers int
+	// hasZoneReserve is routing.reserve: zone.
+	hasZoneReserve bool
 	// linkDelay is the time that a load report needs from one tier to the next.
 	linkDelay time.Duration
 
@@ -40,7 +46,11 @@ type scenario struct {
 	// hotShare of the joins are for the first zone, and the rest for all zones.
 	joinRate, hotShare float64
 	// forgetfulShare of the players request their listed edge again at each reload after a redirect, as all but Shaka Player do.
-	forgetfulShare  float64
+	forgetfulShare float64
+	// A round trip takes two steps, and an exponentially distributed time with this mean.
+	meanExtraRoundTrip time.Duration
+	// partShare of the viewers ask for parts.
+	partShare       float64
 	bitrateScale    float64
 	segmentDuration time.Duration
 
@@ -52,22 +62,24 @@ type scenario struct {
 // newScenario returns phones on four-core edges, who join within 20 s.
 func newScenario(zoneCount, edgesPerZone, viewerCount int) scenario {
 	return scenario{
-		seed: *seedFlag, zoneCount: zoneCount, edgesPerZone: edgesPerZone, coreCounts: []float64{4}, costs: measuredCosts,
+		seed: *seedFlag, zoneCount: zoneCount, edgesPerZone: edgesPerZone, continentCount: 3,
+		coreCounts: []float64{4}, costs: measuredCosts,
 		linkDelay: 20 * time.Millisecond, viewerCount: viewerCount, cohortSize: 40, joinRate: float64(viewerCount) / 20,
-		bitrateScale: 0.1, segmentDuration: time.Second, duration: time.Minute,
+		meanExtraRoundTrip: 25 * time.Millisecond, bitrateScale: 0.1, segmentDuration: time.Second, duration: time.Minute,
 	}
 }
 
 // computeViewerCost returns the cores that one viewer of level needs, if the encoder produces its declared rate.
 func (s *scenario) computeViewerCost(level int) float64 {
-	return s.bitrateScale*referenceLadder[level]*s.costs.nanosecondsPerByte/1e9 + 2*s.costs.request.Seconds()/s.segmentDuration.Seconds()
+	requestRate := 2 * ((1-s.partShare)/s.segmentDuration.Seconds() + s.partShare/partDuration.Seconds())
+	return s.bitrateScale*referenceLadder[level]*s.costs.nanosecondsPerByte/1e9 + requestRate*s.costs.request.Seconds()
 }
 
 // computeCapacity returns the number of viewers that would keep every core busy.
 func (s *scenario) computeCapacity() float64 {
 	var coreCount, meanCost float64
 	for index := range s.edgesPerZone {
-		coreCount += float64(s.zoneCount) * s.coreCounts[index%len(s.coreCounts)] * (1 - s.stealShare) / (1 + s.generatorCostRatio)
+		coreCount += float64(s.zoneCount) * s.coreCounts[index%len(s.coreCounts)] * (1 - s.stealShare) * (1 - s.noiseShare) / (1 + s.generatorCostRatio)
 	}
 	for _, level := range referenceLevels {
 		meanCost += s.computeViewerCost(level) / float64(len(referenceLevels))

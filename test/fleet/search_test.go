@@ -32,13 +32,16 @@ func drawScenario(seed uint64) (scenario, *strings.Builder) {
 	s.coreCounts = drawElement(random, []float64{1}, []float64{4}, []float64{1, 2}, []float64{4, 1, 2})
 	s.bitrateScale, s.segmentDuration = drawElement(random, 0.1, 1), drawElement(random, time.Second, time.Second, 2*time.Second, 4*time.Second)
 	s.hotShare, s.forgetfulShare = drawElement(random, 0, 0.5), drawElement(random, 0, 0.8)
+	s.partShare, s.noiseShare, s.continentCount = drawElement(random, 0, 0, 0.25), drawElement(random, 0, 0.1), drawElement(random, 1, 3)
 	s.linkDelay = drawElement(random, 20*time.Millisecond, 20*time.Millisecond, 150*time.Millisecond)
 	s.cohortSize = int(s.computeCapacity()) / (s.zoneCount * s.edgesPerZone * 400)
 	usedShare := 0.3 + 0.6*random.Float64()
 	s.fillTo(usedShare, joinDuration)
 	fmt.Fprintf(description, "%d zones of %d edges with %v cores, %.0f%% offered, bitrates %g, segments of %v, hotShare %g, forgetfulShare %g, linkDelay %v",
 		s.zoneCount, s.edgesPerZone, s.coreCounts, 100*usedShare, s.bitrateScale, s.segmentDuration, s.hotShare, s.forgetfulShare, s.linkDelay)
+	fmt.Fprintf(description, ", partShare %g, noiseShare %g, %d continents", s.partShare, s.noiseShare, s.continentCount)
 	s.scheduleFaults = func(f *fleet) {
+		f.schedule(faultTime+faultPeriod+maxFaultDuration, func() { f.noiseShare = 0 })
 		for range 2 + random.IntN(3) {
 			fmt.Fprint(description, "; ", f.scheduleRandomFault())
 		}

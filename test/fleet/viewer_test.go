@@ -11,6 +11,8 @@ import (
 
 const (
 	holdBackCount, windowLength = 3, 30
+	// partHoldBackCount is that of a ladder with a keyframe every second.
+	partDuration, partHoldBackCount = 200 * time.Millisecond, 6
 	// idleTimeout closes a connection that the player does not use.
 	idleTimeout = 30 * time.Second
 	// retryDelay precedes a new join after a closed connection, or after both of the player's edges have failed.
@@ -62,13 +64,13 @@ type connection struct {
 // viewer is a cohort of players that make one request at a time. It belongs to the edge that has that request.
 type viewer struct {
 	// closedBy has closed the previous handshake. The latest one was queued at handshakeQueuedAt.
-	closedBy          *edge
-	handshakeQueuedAt time.Time
-	zone              string
-	level             int
-	isForgetful       bool
-	roundTripTime     time.Duration
-	connections       []connection
+	closedBy                   *edge
+	handshakeQueuedAt          time.Time
+	zone                       string
+	level                      int
+	isForgetful, requestsParts bool
+	roundTripTime              time.Duration
+	connections                []connection
 
 	// token is empty until a join is admitted. listed holds the edges of its multivariant playlist, of which the second may be nil.
 	token       string
@@ -79,8 +81,10 @@ type viewer struct {
 	lastEdge *edge
 	lastVia  routing.Via
 	// failureCount counts the failed requests since the last segment.
-	failureCount       int
-	nextMSN, listedMSN uint64
+	failureCount int
+	// unitDuration is that of a segment, or partDuration. nextIndex and newestIndex count in that unit.
+	unitDuration           time.Duration
+	nextIndex, newestIndex uint64
 	// Playback began at startedAt, and the buffer lasts until bufferEnd. Both are zero before the first segment.
 	joinedAt, startedAt, bufferEnd time.Time
 	// segmentAt is the arrival of the latest segment. hasLostConnection is true once a request has met a crash or a reset.
@@ -98,19 +102,21 @@ type request struct {
 	sentAt, arrivesAt, receivedAt time.Time
 
 	// The remaining fields are the edge's.
-	task                      scheduler.Task
-	stage                     requestStage
-	openIndex, waitCount      int
-	deadline, readyAt         time.Time
-	awaitsSegment, isAdmitted bool
-	session                   *session.Session
-	schedule                  session.Schedule
-	bodyBytes                 int
-	answer                    answer
+	task                    scheduler.Task
+	stage                   requestStage
+	openIndex, waitCount    int
+	deadline, readyAt       time.Time
+	awaitsMedia, isAdmitted bool
+	session                 *session.Session
+	schedule                session.Schedule
+	bodyBytes               int
+	answer                  answer
 }
 
 // RunTask makes the viewer a scheduler.Runner. The edge runs its tasks.
 func (v *viewer) RunTask() {}
+
+func (v *viewer) usesParts() bool { return v.unitDuration == partDuration }
 
 // findConnection returns the open connection to e, or nil.
 func (v *viewer) findConnection(e *edge) *connection {
@@ -159,14 +165,17 @@ func (e *edge) retryJoin(v *viewer, at time.Time, delay time.Duration) {
 		e.startJoin(v, at.Add(delay))
 		return
 	}
-	v.failureCount, v.lastEdge, v.listedMSN = 1, nil, 0
+	v.failureCount, v.lastEdge, v.newestIndex = 1, nil, 0
 	e.requestNext(v, at)
 }
 
 // requestNext continues playback at the given time.
 func (e *edge) requestNext(v *viewer, at time.Time) {
 	switch {
-	case v.nextMSN != 0 && v.nextMSN <= v.listedMSN:
+	case v.nextIndex != 0 && v.nextIndex <= v.newestIndex:
+		if v.usesParts() && !v.startedAt.IsZero() {
+			at = at.Add(-v.roundTripTime) // The player requests two listed parts at once, and the preload hint beside its reload.
+		}
 		e.sendRequest(v, v.lastEdge, requestSegment, at)
 	case v.isForgetful || v.lastEdge == nil:
 		v.via = nil
@@ -197,11 +206,14 @@ func (e *edge) receiveAnswer(v *viewer, at time.Time) {
 		e.counters.refusedSessionCount++
 		e.failRequest(v, false)
 	case v.kind == requestJoin:
-		v.listedIndex, v.lastEdge, v.listedMSN = 0, nil, 0
+		v.listedIndex, v.lastEdge, v.newestIndex = 0, nil, 0
 		e.requestNext(v, at)
 	case v.kind == requestPlaylist:
-		if v.lastEdge, v.lastVia, v.listedMSN = e, v.via, e.listedMSN; v.nextMSN+windowLength <= v.listedMSN {
-			v.nextMSN = v.listedMSN + 1 - holdBackCount
+		v.lastEdge, v.lastVia, v.newestIndex = e, v.via, e.findNewestIndex(v.unitDuration)
+		if isLost := time.Duration(v.newestIndex-v.nextIndex+1)*v.unitDuration > windowLength*e.segmentDuration; isLost && v.usesParts() {
+			v.nextIndex = v.newestIndex + 1 - partHoldBackCount
+		} else if isLost {
+			v.nextIndex = v.newestIndex + 1 - holdBackCount
 		}
 		e.requestNext(v, at)
 	default:
@@ -214,6 +226,9 @@ func (e *edge) receiveSegment(v *viewer, at time.Time) {
 	if v.bufferEnd.IsZero() {
 		v.startedAt, v.bufferEnd = at, at
 		e.counters.startupTimes = append(e.counters.startupTimes, at.Sub(v.joinedAt))
+	} else if at.After(v.bufferEnd) && v.usesParts() {
+		e.counters.partStallCount++
+		e.counters.partStallTime, v.bufferEnd = e.counters.partStallTime+at.Sub(v.bufferEnd), at
 	} else if at.After(v.bufferEnd) {
 		if e.counters.stallCount++; !v.hasLostConnection {
 			e.counters.bystanderStallCount++
@@ -224,10 +239,12 @@ func (e *edge) receiveSegment(v *viewer, at time.Time) {
 			e.counters.longestFailoverGap = max(e.counters.longestFailoverGap, at.Sub(v.segmentAt))
 		}
 	}
-	if listedAt := e.getListingTime(v.nextMSN); listedAt.After(v.startedAt) {
+	if listedAt := e.getListingTime(v.nextIndex, v.unitDuration); listedAt.After(v.startedAt) && v.usesParts() {
+		e.counters.partDelays = append(e.counters.partDelays, at.Sub(listedAt))
+	} else if listedAt.After(v.startedAt) {
 		e.counters.delays = append(e.counters.delays, at.Sub(listedAt))
 	}
-	v.bufferEnd, v.segmentAt, v.nextMSN, v.failureCount = v.bufferEnd.Add(e.segmentDuration), at, v.nextMSN+1, 0
+	v.bufferEnd, v.segmentAt, v.nextIndex, v.failureCount = v.bufferEnd.Add(v.unitDuration), at, v.nextIndex+1, 0
 }
 
 // failRequest ends the request of v without an answer. After the reset of an open connection, the player repeats the request on a
@@ -256,6 +273,6 @@ func (e *edge) failRequest(v *viewer, isReset bool) {
 	if other := v.listed[1-v.listedIndex]; other != nil && other != e {
 		v.listedIndex = 1 - v.listedIndex
 	}
-	v.lastEdge, v.listedMSN = nil, 0
+	v.lastEdge, v.newestIndex = nil, 0
 	e.requestNext(v, at)
 }

@@ -46,7 +46,12 @@ func (f *fleet) crash(edges []*edge, at, downTime time.Duration) {
 func (f *fleet) drain(edges []*edge, at time.Duration) {
 	const redirectPeriod = 8 * time.Second
 	for _, e := range edges {
-		f.schedule(at, func() { e.isDraining = true })
+		f.schedule(at, func() {
+			e.isDraining = true
+			for _, v := range e.waiters { // A drain ends every wait.
+				v.awaitsMedia, v.deadline = false, f.now
+			}
+		})
 	}
 	f.crash(edges, at+redirectPeriod, time.Second)
 }

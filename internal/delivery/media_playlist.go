@@ -46,7 +46,7 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *inbound.Targ
 	h.admit.RecordPlaylist(t, &reload, now)
 	return transport.Result{
 		Response: h.renderer.SelectMediaPlaylist(request, t, &reload, now), PrecedesMedia: reload.IsScriptStart,
-		Close: h.route.IsDraining(), // Closing lets a TCP load balancer move the viewer off a draining node.
+		Close: h.route.IsDrainingFor(request, t, now), // Closing lets a TCP load balancer move the viewer off a draining node.
 	}
 }
 

@@ -13,6 +13,8 @@ const (
 	arrivalWindow = 2 * ExchangeInterval
 	// defaultArrivalRate applies to edges that report none, as those of the previous release.
 	defaultArrivalRate = 200
+	// A drain has moved every session after drainDuration. It redirects for at least 8 s.
+	drainDuration = 5 * time.Second
 	// joinShareDecay averages the joins over about a second.
 	joinShareDecay = 1 - float64(ExchangeInterval)/float64(time.Second)
 )
@@ -83,4 +85,13 @@ func (r *Router) canSendJoin(s *snapshot, z *zoneView) bool {
 func (r *Router) canSendSession(s *snapshot, edge *Edge, load Load, room, senderCount int) bool {
 	total := min(float64(load.ArrivalRate)*arrivalWindow.Seconds(), float64(room))
 	return !load.IsSlow && r.isWithinShare(&s.sent.byEdge[edge.index], total, float64(senderCount))
+}
+
+// HasDrainTurn reports whether a draining edge moves the session with key yet. Edges that begin to drain together do not know
+// of each other, so each starts with what one edge like itself can take, and spreads the rest over drainDuration.
+func (r *Router) HasDrainTurn(key uint64, segmentDuration time.Duration, now time.Time) bool {
+	last := r.current.Load().lastHealthy
+	position := float64(key%uint64(max(last.Viewers, 1))) - float64(last.ArrivalRate)*arrivalWindow.Seconds()
+	// The session's next reload may follow its turn by segmentDuration.
+	return position/float64(max(last.Viewers, 1))*max(drainDuration-segmentDuration, 0).Seconds() <= now.Sub(last.at).Seconds()
 }

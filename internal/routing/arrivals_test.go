@@ -110,3 +110,24 @@ func TestEntryEdgeTakesItsShareOfAZonesArrivalRate(t *testing.T) {
 		}
 	}
 }
+
+func TestDrainSpreadsALargeAudienceOverItsReloads(t *testing.T) {
+	const viewerCount = 8000
+	for segmentDuration, expectedCounts := range map[time.Duration][]int{
+		time.Second: {501, 2501, 4501, 6501, 8000}, 3 * time.Second: {501, 4501, 8000}, 6 * time.Second: {8000},
+	} {
+		n := newTestNetwork(Load{Viewers: viewerCount, ArrivalRate: 1000, IsHealthy: true}, "a", "a")
+		for second, expectedCount := range expectedCounts {
+			n.setLoad(Load{}, "0")
+			actualCount := 0
+			for key := range uint64(viewerCount) {
+				if n.routers["0"].HasDrainTurn(key, segmentDuration, n.now) {
+					actualCount++
+				}
+			}
+			if n.advanceTime(time.Second); actualCount != expectedCount {
+				t.Errorf("segments of %v, after %d s: expected the turn of %d sessions, got %d", segmentDuration, second, expectedCount, actualCount)
+			}
+		}
+	}
+}

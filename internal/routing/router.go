@@ -108,8 +108,8 @@ func (r *Router) Update(table *Table, contact Contact, now time.Time) (hasLostEd
 	for id, edge := range s.disabledEdges {
 		hasLostEdge = hasLostEdge || !edge.isHealthy && previous.disabledEdges[id].isHealthy
 	}
-	if !own.IsHealthy {
-		r.unhealthyAt = now
+	if s.lastHealthy = (timedLoad{own, now}); !own.IsHealthy {
+		s.lastHealthy, r.unhealthyAt = previous.lastHealthy, now
 	}
 	if len(s.edgesByID) > 1 && !s.ReceivedAt.After(r.unhealthyAt) {
 		s.loadingUntil = r.unhealthyAt.Add(silenceTimeout)

@@ -39,6 +39,13 @@ type snapshot struct {
 	// loadingUntil ends the wait for the first digest since this edge started or was not healthy.
 	loadingUntil time.Time
 	isolation    isolation
+	lastHealthy  timedLoad
+}
+
+// timedLoad is the load of the router's own edge at one time.
+type timedLoad struct {
+	Load
+	at time.Time
 }
 
 // disabledEdge is an edge with IsDisabled. Its viewers still need steering if it fails.

@@ -177,7 +177,8 @@ func (e *edge) servePlaylist(v *viewer) {
 // redirectSession reports whether it has answered the request.
 func (e *edge) redirectSession(v *viewer, described routing.Session, reload routing.Reload) bool {
 	reason := v.session.GetMoveReason()
-	if isDisplaced := v.via != nil || described.HomeZone != e.self.ZoneID; e.isDraining {
+	isDisplaced := v.via != nil || described.HomeZone != e.self.ZoneID
+	if e.isDraining && (!v.session.IsActive() || e.router.HasDrainTurn(described.Key, e.segmentDuration, e.now)) {
 		reason = admission.MoveUnavailable
 	} else if reason == admission.MoveNone && isDisplaced && v.waitCount == 0 {
 		reason = admission.MoveDisplaced

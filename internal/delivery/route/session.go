@@ -35,8 +35,14 @@ func (s *Stage) describeReload(request *transport.Request, t *inbound.Target, no
 	return reload
 }
 
+// IsDrainingFor reports whether this edge drains, and it is the turn of the session of request, a reload.
+func (s *Stage) IsDrainingFor(request *transport.Request, t *inbound.Target, now time.Time) bool {
+	return s.IsDraining() &&
+		(!t.Session.IsActive() || s.Router.HasDrainTurn(sessiontoken.ComputeKey(t.Token), s.describeReload(request, t, now).SegmentDuration, now))
+}
+
 // findMoveReason returns why the session of request should continue on another edge.
-func (s *Stage) findMoveReason(request *transport.Request, t *inbound.Target) admission.MoveReason {
+func (s *Stage) findMoveReason(request *transport.Request, t *inbound.Target, isDraining bool) admission.MoveReason {
 	wasForwarded := strings.Contains(request.Query, inbound.ViaParameter)
 	if s.Catalog.Source.StreamState(t.Stream) == cache.StateIsolated {
 		// The reports have no state for each stream, so another edge may have forwarded the session although this one cannot serve it.
@@ -46,7 +52,7 @@ func (s *Stage) findMoveReason(request *transport.Request, t *inbound.Target) ad
 			return admission.MoveUnavailable
 		}
 	}
-	if s.IsDraining() || s.Catalog.IsLaggingFor(t) {
+	if isDraining || s.Catalog.IsLaggingFor(t) {
 		return admission.MoveUnavailable
 	} else if reason := t.Session.GetMoveReason(); reason != admission.MoveNone {
 		return reason
@@ -62,7 +68,8 @@ func (s *Stage) findMoveReason(request *transport.Request, t *inbound.Target) ad
 // RedirectSession returns a redirect to the same media playlist on another edge, or false if the viewer
 // stays. The segments move with the playlist. They are never redirected: this node has listed them.
 func (s *Stage) RedirectSession(request *transport.Request, t *inbound.Target, now time.Time) (transport.Result, bool) {
-	reason := s.findMoveReason(request, t)
+	isDraining := s.IsDrainingFor(request, t, now)
+	reason := s.findMoveReason(request, t, isDraining)
 	isKnown := request.WaitCount == 0 && s.Router.HasPlacement(sessiontoken.ComputeKey(t.Token))
 	if !s.settings.Load().HasBackupVariants || reason == admission.MoveNone && !isKnown {
 		return transport.Result{}, false
@@ -75,7 +82,7 @@ func (s *Stage) RedirectSession(request *transport.Request, t *inbound.Target, n
 		isReachable := func(edge routing.Edge) bool { return s.Prober.ExtendProbe(edge.URL, 2*reload.SegmentDuration).IsUp }
 		hop, exists = s.Router.Move(session, routing.Move{Reason: reason, IsPlaying: t.Session.IsActive(), Reload: reload, IsReachable: isReachable}, now)
 	}
-	if !exists && s.IsDraining() {
+	if !exists && isDraining {
 		return s.drainWithoutRoom(request, t, reload.SegmentDuration, now)
 	} else if !exists {
 		return transport.Result{}, false

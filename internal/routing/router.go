@@ -108,7 +108,7 @@ func (r *Router) Update(table *Table, contact Contact, now time.Time) (hasLostEd
 	for id, edge := range s.disabledEdges {
 		hasLostEdge = hasLostEdge || !edge.isHealthy && previous.disabledEdges[id].isHealthy
 	}
-	if s.lastHealthy = (timedLoad{own, now}); !own.IsHealthy {
+	if s.lastHealthy = (healthyState{own, s.others.HealthyCount, now}); !own.IsHealthy {
 		s.lastHealthy, r.unhealthyAt = previous.lastHealthy, now
 	}
 	if len(s.edgesByID) > 1 && !s.ReceivedAt.After(r.unhealthyAt) {

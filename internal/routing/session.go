@@ -82,6 +82,8 @@ func (r *Router) forwardSession(session Session, isPlaying, isRequired bool, now
 	entry, alternate := s.findEntry(session), s.findAlternate(session)
 	// Via may describe how the session once came here, and those edges may have room again. After a forward delay, their reports show that.
 	hasCurrentReports := isPlaying || len(session.Via) == 0 || session.Via.GetForwardDelay() > 0
+	// The other senders are the slow edges, and those that have begun to drain since this one did.
+	senderCount := 1 + s.others.SlowCount + max(s.lastHealthy.otherCount-s.others.HealthyCount, 0)
 	computePenalty := func(edge *Edge, load Load) penalty {
 		isVisited := slices.Contains(session.Via, edge.ID)
 		if load.SessionRoom <= 0 || edge.URL == s.self.URL || isVisited && !hasCurrentReports {
@@ -89,7 +91,7 @@ func (r *Router) forwardSession(session Session, isPlaying, isRequired bool, now
 		}
 		sum := penaltySlow.selectIf(load.IsSlow) | penaltyVisited.selectIf(isVisited) |
 			penaltyAlternate.selectIf(edge == alternate) | penaltyAlternateHost.selectIf(edge.Host == alternate.Host)
-		isAffordable := r.canSendSession(s, edge, load, load.SessionRoom, s.others.SlowCount+1)
+		isAffordable := r.canSendSession(s, edge, load, load.SessionRoom, senderCount)
 		if isRequired {
 			return sum | penaltyAboveRate.selectIf(!isAffordable)
 		}
@@ -97,7 +99,7 @@ func (r *Router) forwardSession(session Session, isPlaying, isRequired bool, now
 		return sum | penaltySlow.selectIf(!isAffordable) | penaltyReserve.selectIf(usesReserve) | penaltyOwnHost.selectIf(edge.Host == s.self.Host)
 	}
 	var best *Edge
-	bestPenalty := penaltySlow
+	bestPenalty, bestOrder := penaltySlow, 0.0
 	if isRequired {
 		bestPenalty = penaltyIneligible
 	}
@@ -112,8 +114,10 @@ func (r *Router) forwardSession(session Session, isPlaying, isRequired bool, now
 		}
 		return rank, z.SessionRoom
 	}) {
-		if target, targetPenalty := r.chooseEdge(s, z.zone, computePenalty); targetPenalty < bestPenalty {
-			best, bestPenalty = target, targetPenalty
+		// If no zone can pay for the arrival, each takes a share in proportion to its room.
+		target, targetPenalty := r.chooseEdge(s, z.zone, computePenalty)
+		if targetPenalty < bestPenalty || targetPenalty == penaltyAboveRate && z.order < bestOrder {
+			best, bestPenalty, bestOrder = target, targetPenalty, z.order
 		}
 		if bestPenalty == 0 {
 			break

@@ -39,13 +39,14 @@ type snapshot struct {
 	// loadingUntil ends the wait for the first digest since this edge started or was not healthy.
 	loadingUntil time.Time
 	isolation    isolation
-	lastHealthy  timedLoad
+	lastHealthy  healthyState
 }
 
-// timedLoad is the load of the router's own edge at one time.
-type timedLoad struct {
+// healthyState is what a snapshot held while the router's own edge was healthy.
+type healthyState struct {
 	Load
-	at time.Time
+	otherCount int
+	at         time.Time
 }
 
 // disabledEdge is an edge with IsDisabled. Its viewers still need steering if it fails.

@@ -48,8 +48,8 @@ func computeP99(values []time.Duration) time.Duration {
 type second struct {
 	counters
 	playingCount, stalledCount, waitingCount, lateEdgeCount int
-	// edgeViewerCounts has the order of fleet.edges.
-	edgeViewerCounts []int
+	// edgeViewerCounts and edgeUtilizations, in percent, have the order of fleet.edges.
+	edgeViewerCounts, edgeUtilizations []int
 }
 
 type result struct {
@@ -68,6 +68,7 @@ func (r *result) recordSecond(f *fleet) {
 		}
 		s.add(&e.counters)
 		s.edgeViewerCounts = append(s.edgeViewerCounts, status.Viewers)
+		s.edgeUtilizations = append(s.edgeUtilizations, int(100*status.Utilization))
 		e.counters = counters{}
 	}
 	for _, v := range f.viewers {
@@ -134,7 +135,9 @@ func (r *result) formatTimeline() string {
 	var text strings.Builder
 	for index, s := range r.seconds {
 		busyShare := s.busyTime.Seconds() / float64(len(s.edgeViewerCounts))
-		fmt.Fprintf(&text, "%3d s: %s; CPU %.0f%%; cohorts %v\n", index+1, r.formatSecond(s), 100*busyShare, s.edgeViewerCounts[:min(len(s.edgeViewerCounts), 12)])
+		count := min(len(s.edgeViewerCounts), 12)
+		fmt.Fprintf(&text, "%3d s: %s; CPU %.0f%%; cohorts %v; utilizations %v\n",
+			index+1, r.formatSecond(s), 100*busyShare, s.edgeViewerCounts[:count], s.edgeUtilizations[:count])
 	}
 	return text.String()
 }

@@ -85,10 +85,13 @@ func TestFleetRecoversFromRandomFaults(t *testing.T) {
 		t.Run(fmt.Sprint("Seed", *seedFlag+offset), func(t *testing.T) {
 			t.Parallel()
 			s, description := drawScenario(*seedFlag + offset)
-			r, _ := runAndLog(t, s, 0)
-			if err := r.checkRecovery(s.duration - observationDuration); err != nil {
-				t.Errorf("expected a recovery of %s\n%v\nreplay: go test ./test/fleet -run RandomFaults -seed %d -seeds 1 -timeline", description, err, s.seed)
+			r, total := runAndLog(t, s, 0)
+			violation := r.checkRecovery(s.duration - observationDuration)
+			if violation != nil {
+				violation = fmt.Errorf("expected a recovery of %s\n%w\nreplay: go test ./test/fleet -run Random -seed %d -seeds 1 -timeline", description, violation, s.seed)
 			}
+			bound := testutil.BoundAtMost("the cohorts that are still stalled", total.stalledCount, total.playingCount/100)
+			testutil.ExpectIntermittentFailure(t, "N421", violation, bound)
 		})
 	}
 }

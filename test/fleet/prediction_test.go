@@ -24,6 +24,9 @@ var plan = struct {
 
 func init() {
 	flag.IntVar(&plan.zoneCount, "zones", 10, "the number of zones")
+	flag.IntVar(&plan.continentCount, "continents", 1, "the number of groups of zones that share their load")
+	flag.Float64Var(&plan.generatorCostRatio, "generator-cost", 0, "the CPU time of a load generator on the edge's cores, as a ratio to the edge's")
+	flag.DurationVar(&plan.meanExtraRoundTrip, "round-trip", 0, "the mean of a viewer's round trip beyond 25 ms")
 	flag.IntVar(&plan.viewerCount, "viewers", 540_000, "the number of viewers")
 	flag.IntVar(&plan.cohortSize, "cohort", 40, "the viewers that one simulated viewer stands for; at most a 200th of an edge's")
 	flag.IntVar(&plan.maxViewers, "max-viewers", 0, "each edge's configured limit")
@@ -66,13 +69,13 @@ func BenchmarkPlan(b *testing.B) {
 	s := newScenario(plan.zoneCount, *plan.edgeCount/plan.zoneCount, plan.viewerCount)
 	s.coreCounts, s.cohortSize, s.maxViewers, s.hasZoneReserve = []float64{*plan.coreCount}, plan.cohortSize, plan.maxViewers, true
 	s.joinRate, s.partShare, s.bitrateScale, s.segmentDuration = plan.joinRate, plan.partShare, plan.bitrateScale, plan.segmentDuration
-	s.continentCount = 1
+	s.continentCount, s.meanExtraRoundTrip = plan.continentCount, plan.meanExtraRoundTrip
 	s.hotShare = max(plan.hotShare*float64(s.zoneCount)-1, 0) / float64(max(s.zoneCount-1, 1)) // The other joins include that zone.
 	if s.costs.handshake = plan.costs.handshake; *plan.microsecondsPerViewer > 0 {
 		factor := float64(*plan.microsecondsPerViewer) / 1e6 * s.computeCapacity() / (*plan.coreCount * float64(s.zoneCount*s.edgesPerZone))
 		s.costs.request, s.costs.nanosecondsPerByte = time.Duration(factor*float64(s.costs.request)), factor*s.costs.nanosecondsPerByte
 	}
-	s.stealShare, s.noiseShare, s.meanExtraRoundTrip = plan.stealShare, plan.noiseShare, 0 // Its viewers use loopback.
+	s.stealShare, s.noiseShare, s.generatorCostRatio = plan.stealShare, plan.noiseShare, plan.generatorCostRatio
 
 	names := append([]string{"join", "peak"}, strings.FieldsFunc(*plan.faults, func(letter rune) bool { return letter == ',' })...)
 	joinEnd := time.Duration(float64(s.viewerCount)/s.joinRate+3) * time.Second

@@ -131,3 +131,15 @@ func TestDrainSpreadsALargeAudienceOverItsReloads(t *testing.T) {
 		}
 	}
 }
+
+func TestSmallEdgeIsTheBackupOfFewerSessions(t *testing.T) {
+	n, counts := newTestNetwork(Load{Viewers: 600, JoinRoom: 200, SessionRoom: 600, IsHealthy: true}, "a", "b", "c", "d"), map[string]int{}
+	n.setLoad(Load{Viewers: 200, JoinRoom: 50, SessionRoom: 100, IsHealthy: true}, "3")
+	for range 2400 {
+		backup, _ := n.routers["0"].ChooseBackup(hashZoneName("a"))
+		counts[backup.Name]++
+	}
+	if counts["3"] < 250 || counts["3"] > 450 || counts["1"] < counts["2"]-1 || counts["2"] < counts["1"]-1 {
+		t.Errorf("expected equal shares for the edges 1 and 2, and about 375 of 2,400 for the one of a quarter of their size, got %v", counts)
+	}
+}

@@ -5,6 +5,9 @@ import (
 	"slices"
 )
 
+// An edge with fullSizeShare of the mean session limit gets a full share of the backups.
+const fullSizeShare = 0.9
+
 // rankBackups groups the edges that have a URL other than that of self, the best backups first: the nearest other zones, then
 // other machines of its own zone. A reserve for a whole zone lies in all other zones, so backups in all of them save the redirects.
 func rankBackups(network *Network, self *Edge) (groups [][]*Edge) {
@@ -32,7 +35,8 @@ func rankBackups(network *Network, self *Edge) (groups [][]*Edge) {
 	return groups
 }
 
-// ChooseBackup returns an edge outside this one's failure domain. It takes them in turn, so that the viewers spread evenly.
+// ChooseBackup returns an edge outside this one's failure domain. It takes them in turn, so that the viewers spread evenly,
+// and skips a small or slow machine in proportion to its size.
 // A viewer from another homeZone gets an edge there, to which steering can return it. An edge that is reported
 // down still beats none, because the reports may be what has failed. Among those it prefers one that only runs at another URL.
 func (r *Router) ChooseBackup(homeZone ZoneID) (Edge, bool) {
@@ -41,7 +45,7 @@ func (r *Router) ChooseBackup(homeZone ZoneID) (Edge, bool) {
 	if len(groups) == 0 {
 		return Edge{}, false
 	}
-	best := groups[0]
+	best, minFullSize := groups[0], fullSizeShare*float64(s.others.Viewers+s.others.SessionRoom)/float64(max(s.others.HealthyCount, 1))
 	if home := s.findZone(homeZone); home != nil && home.zone != s.self.zone {
 		groups = append([][]*Edge{home.edges}, groups...)
 	}
@@ -49,12 +53,19 @@ func (r *Router) ChooseBackup(homeZone ZoneID) (Edge, bool) {
 		if edges[0].zone == s.self.zone && s.takenAt.Sub(s.foreignReportAt) < deficitTimeout {
 			break // It may be this zone that is cut off. Its edges would soon lack media.
 		}
+		var healthy *Edge
 		turn := int(r.backupTurn.Load())
 		for offset := range edges {
-			if edge := edges[(turn+offset)%len(edges)]; edge.URL != s.self.URL && s.getLoad(edge).IsHealthy {
-				r.backupTurn.Add(uint32(offset) + 1)
-				return *edge, true
+			edge := edges[(turn+offset)%len(edges)]
+			if load := s.estimateLoad(edge); edge.URL != s.self.URL && load.IsHealthy {
+				if healthy = edge; float64(load.Viewers+load.SessionRoom) >= minFullSize*r.drawFraction() {
+					r.backupTurn.Add(uint32(offset) + 1)
+					return *edge, true
+				}
 			}
+		}
+		if healthy != nil {
+			return *healthy, true
 		}
 	}
 	if running := s.listEdgesAtRunningURLs(groups); len(running) > 0 {

@@ -101,6 +101,7 @@ func (s *snapshot) estimateLoad(edge *Edge) Load {
 	if z := &s.views[edge.zone.index]; !isExact {
 		load.JoinRoom *= max(z.JoinRoom/max(z.OpenCount, 1), 1)
 		load.SessionRoom *= max(z.SessionRoom/max(z.SessionOpenCount, 1), 1)
+		load.Viewers = z.Viewers / max(z.HealthyCount, 1)
 		load.ArrivalRate = z.ArrivalRate / max(z.HealthyCount-z.SlowCount, 1)
 	}
 	load.ArrivalRate = cmp.Or(load.ArrivalRate, defaultArrivalRate)

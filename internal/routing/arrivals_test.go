@@ -143,3 +143,14 @@ func TestSmallEdgeIsTheBackupOfFewerSessions(t *testing.T) {
 		t.Errorf("expected equal shares for the edges 1 and 2, and about 375 of 2,400 for the one of a quarter of their size, got %v", counts)
 	}
 }
+
+func TestSessionMovesOnlyOnceInACommonSlowdown(t *testing.T) {
+	for slowCount, expected := range []bool{true, true, false} {
+		n, session := newTestNetwork(newHealthyLoad(50, 60), "a", "a", "a", "a", "a", "a"), newTestSession(1, "5", "4", "a")
+		n.setLoad(newSlowLoad(-1, 0), []string{"0", "1", "2"}[:slowCount+1]...)
+		session.Via = Via{session.Primary}
+		if _, hasMoved := n.routers["0"].MoveExcess(session, true, n.now); hasMoved != expected {
+			t.Errorf("%d other slow edges: expected a second move to be %t, got %t", slowCount, expected, hasMoved)
+		}
+	}
+}

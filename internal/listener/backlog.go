@@ -67,22 +67,19 @@ type queuedConn struct {
 	delay        time.Duration
 	answered     chan struct{}
 	markAnswered func()
-	// hasRequest is true from the first GetQueueDelay, and idleNanoseconds sums the client's idle time after that.
-	hasRequest      atomic.Bool
-	idleNanoseconds atomic.Int64
+	// hasRequest is true from the first GetQueueDelay, and hasIdled once the client has been idle after that.
+	hasRequest atomic.Bool
+	hasIdled   atomic.Bool
 }
 
 func (c *queuedConn) Read(buffer []byte) (int, error) {
 	startedAt := time.Now()
 	byteCount, err := c.Conn.Read(buffer)
-	if elapsed := time.Since(startedAt); byteCount > 0 && c.hasRequest.Load() && elapsed >= minIdleDuration {
-		c.idleNanoseconds.Add(int64(elapsed))
+	if byteCount > 0 && c.hasRequest.Load() && time.Since(startedAt) >= minIdleDuration {
+		c.hasIdled.Store(true)
 	}
 	return byteCount, err
 }
-
-// hasCaughtUp reports whether the client has been idle for as long as it had waited. One wait may be only a round trip within its backlog.
-func (c *queuedConn) hasCaughtUp() bool { return time.Duration(c.idleNanoseconds.Load()) >= c.delay }
 
 func (c *queuedConn) Write(data []byte) (int, error) {
 	c.markAnswered()
@@ -95,10 +92,11 @@ func (c *queuedConn) Close() error {
 }
 
 // GetQueueDelay returns how long the connection of the request with ctx waited in the backlog of OrderBacklog. It returns 0
-// for other connections, after backlogTimeout, and for the later requests of a connection once its client has been idle for that long.
+// for other connections, after backlogTimeout, and for the later requests of a connection once its client has been idle: those
+// were not queued.
 func GetQueueDelay(ctx context.Context) time.Duration {
 	if c := unwrapConn(GetConnection(ctx)); c != nil {
-		if queued, isQueued := c.Conn.(*queuedConn); isQueued && time.Now().Before(queued.deadline) && !queued.hasCaughtUp() {
+		if queued, isQueued := c.Conn.(*queuedConn); isQueued && time.Now().Before(queued.deadline) && !queued.hasIdled.Load() {
 			queued.hasRequest.Store(true)
 			return queued.delay
 		}

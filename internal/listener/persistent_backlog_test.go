@@ -1,7 +1,6 @@
 package listener
 
 import (
-	"fmt"
 	"io"
 	"net"
 	"testing"
@@ -59,38 +58,18 @@ func measureDelayAfterRequests(t *testing.T, delay, interval time.Duration, requ
 	return remainingDelay
 }
 
-func TestRoundTripsOfADistantEncoderDoNotEndItsBacklog(t *testing.T) {
-	const delay, roundTrip = 10 * time.Second, 70 * time.Millisecond
-	if actual := measureDelayAfterRequests(t, delay, roundTrip, 20); actual != delay {
-		t.Errorf("expected a queue delay of %s, got %s", delay, actual)
-	}
-}
-
 func TestLivePartsAfterALongOutageLeaveTheBacklog(t *testing.T) {
 	const delay, partDuration = 15 * time.Second, 100 * time.Millisecond
-	var violation error
 	if actual := measureDelayAfterRequests(t, delay, partDuration, 20); actual != 0 {
-		violation = fmt.Errorf("expected no queue delay after 2 s of live parts, got %s", actual)
+		t.Errorf("expected no queue delay after 2 s of live parts, got %s", actual)
 	}
-	testutil.ExpectFailure(t, "N338", violation)
 }
 
 // The encoder produces its last uploads during the catch-up, so they have not waited for the whole outage.
 func TestLaterUploadsOfABacklogHaveAShorterQueueDelay(t *testing.T) {
 	const delay, roundTrip = 12 * time.Second, 70 * time.Millisecond
 	const requestCount = 2 * (12 + 2) // A segment and a playlist for each second of the outage, and of the 2 s that these requests take.
-	var violation error
 	if actual := measureDelayAfterRequests(t, delay, roundTrip, requestCount); actual >= delay {
-		violation = fmt.Errorf("expected a queue delay below %s for the last of %d requests, got %s", delay, requestCount, actual)
-	}
-	testutil.ExpectFailure(t, "N397", violation)
-}
-
-func TestIdleTimeAddsUpToTheQueueDelay(t *testing.T) {
-	const delay, interval = 2 * time.Second, 100 * time.Millisecond
-	for requestCount, expected := range map[int]time.Duration{20: delay, 21: 0} { // The wait for the first request is no idle time.
-		if actual := measureDelayAfterRequests(t, delay, interval, requestCount); actual != expected {
-			t.Errorf("after %d requests: expected a queue delay of %s, got %s", requestCount, expected, actual)
-		}
+		t.Errorf("expected a queue delay below %s for the last of %d requests, got %s", delay, requestCount, actual)
 	}
 }

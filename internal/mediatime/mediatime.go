@@ -58,7 +58,17 @@ func (t Track) convertTicks(ticks int64) time.Duration {
 	if t.Timescale <= 0 {
 		return 0
 	}
-	return time.Duration(ticks/t.Timescale)*time.Second + time.Duration(ticks%t.Timescale)*time.Second/time.Duration(t.Timescale)
+	return ConvertToDuration(ticks, t.Timescale)
+}
+
+// ConvertToDuration returns the duration of ticks at timescale ticks per second.
+func ConvertToDuration(ticks, timescale int64) time.Duration {
+	return time.Duration(ticks/timescale)*time.Second + time.Duration(ticks%timescale*int64(time.Second)/timescale)
+}
+
+// ConvertToTicks inverts ConvertToDuration. It rounds to the nearest tick.
+func ConvertToTicks(duration time.Duration, timescale int64) int64 {
+	return int64(duration/time.Second)*timescale + int64((duration%time.Second*time.Duration(timescale)).Round(time.Second)/time.Second)
 }
 
 // Read returns the tracks of body in the order of their first samples. section is the initialization section, or nil. Without one,

@@ -120,6 +120,20 @@ func TestOtherBytesHaveNoTracks(t *testing.T) {
 	}
 }
 
+func TestSectionsMayDifferOnlyInWhatNoDecoderReads(t *testing.T) {
+	section := buildSection(t)
+	for boxType, test := range map[string]struct {
+		offset   int
+		expected bool
+	}{"btrt": {8, true}, "esds": {24, true}, "mvhd": {4, true}, "mdhd": {12, false}, "mp4a": {17, false}} {
+		changed := bytes.Clone(section)
+		changed[bytes.LastIndex(changed, []byte(boxType))+len(boxType)+test.offset] ^= 1
+		if actual := HaveSameFormat(section, changed); actual != test.expected {
+			t.Errorf("byte %d of %s: expected %t, got %t", test.offset, boxType, test.expected, actual)
+		}
+	}
+}
+
 func FuzzRead(f *testing.F) {
 	f.Add(buildSection(f), slices.Concat(buildFragment(f, 0), buildFragment(f, 1)))
 	f.Add([]byte{}, buildFragment(f, 0))
@@ -129,6 +143,8 @@ func FuzzRead(f *testing.F) {
 		if len(section) == 0 {
 			section = nil
 		}
+		HaveSameFormat(section, body)
+		ShiftFragments(body, map[int64]int64{1: 1})
 		tracks, err := Read(section, body)
 		if (err == nil) == (len(tracks) == 0) || len(tracks) > MaxTrackCount {
 			t.Fatalf("got %d tracks and the error %v", len(tracks), err)

@@ -2,6 +2,12 @@ package mp4box
 
 import "errors"
 
+// The sizes of the fields that precede the child boxes of a sample entry.
+const (
+	VisualEntrySize = 78
+	AudioEntrySize  = 28
+)
+
 // SampleDefaults apply to the samples that do not state their own values.
 type SampleDefaults struct{ Duration, Size int64 }
 
@@ -44,4 +50,32 @@ func ReadTrackHeader(track, extensions Cursor) (parsed TrackHeader) {
 		}
 	}
 	return parsed
+}
+
+// ReadDecoderConfig returns the object type of an esds box, and its DecoderSpecificInfo if any (ISO 14496-1, section 7.2.6).
+func ReadDecoderConfig(box Cursor) (objectType int64, config []byte) {
+	const decoderSpecificInfoTag = 5
+	enterDescriptor := func() (tag int64) {
+		tag = box.ReadNumber(1)
+		var size int64
+		for value := int64(0x80); value&0x80 != 0; {
+			value = box.ReadNumber(1)
+			size = size<<7 | value&0x7f
+		}
+		box.Data = box.ReadBytes(size)
+		return tag
+	}
+	box.ReadFullHeader()
+	enterDescriptor()
+	flags := box.ReadNumber(3)
+	box.ReadBytes(flags >> 7 & 1 * 2)             // dependsOn_ES_ID
+	box.ReadBytes(box.ReadNumber(flags >> 6 & 1)) // URL
+	box.ReadBytes(flags >> 5 & 1 * 2)             // OCR_ES_Id
+	enterDescriptor()
+	objectType = box.ReadNumber(1)
+	box.ReadBytes(12) // the stream type, the buffer size and two bitrates
+	if len(box.Data) > 0 && enterDescriptor() == decoderSpecificInfoTag {
+		config = box.Data
+	}
+	return objectType, config
 }

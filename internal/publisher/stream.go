@@ -27,12 +27,6 @@ const (
 	idleTickInterval = time.Second
 	// maxCloseDelay bounds waitUntilClosable. It covers the download and the append of a part on a household line.
 	maxCloseDelay = 120 * time.Millisecond
-	// minPauseDuration is the interval between two ticks that shows a pause of the process, after which its encoder's
-	// connections are read for backlogReadDelay.
-	minPauseDuration = 2500 * time.Millisecond
-	backlogReadDelay = 200 * time.Millisecond
-	// minStandbyPauseDuration replaces minPauseDuration on the standby of an HLS encoder. Its backlog keeps it at tickInterval.
-	minStandbyPauseDuration = 500 * time.Millisecond
 	// snapshotRetryInterval is the delay after a failed write of the snapshot.
 	snapshotRetryInterval = time.Second
 )
@@ -86,10 +80,6 @@ type stream struct {
 	bufferedBytes   int
 	hasPendingMedia bool
 	hasPendingEnd   bool
-	// advancedAt is the time of the last advanceTimeline, and resumedAt that of the first after a pause.
-	advancedAt, resumedAt time.Time
-	// wasReadingBacklog is the last result of awaitsBacklog.
-	wasReadingBacklog bool
 	// savedRevision and savedTimeline describe the last snapshot that was requested.
 	savedRevision uint64
 	savedTimeline sequencer.Snapshot
@@ -270,7 +260,6 @@ func (s *stream) advanceTimeline() (drafts []sequencer.Draft, problems []string)
 	s.timeline.IsMemoryScarce = s.publisher.heldBytes.Load() > maxHeldBytes/4*3
 	s.timeline.Tick(now)
 	switch {
-	case s.awaitsBacklog(now):
 	case s.timeline.NeedsEpoch(now) || s.uploads.NeedsHeads(now):
 		if grant, isGranted := s.publisher.replicator.Claim(s.name); isGranted {
 			s.uploads.ObserveGrant(grant, now)
@@ -297,23 +286,6 @@ func (s *stream) advanceTimeline() (drafts []sequencer.Draft, problems []string)
 		wakeup.Send(s.snapshotChanged)
 	}
 	return drafts, s.timeline.TakeProblems()
-}
-
-// awaitsBacklog reports whether the process has just resumed from a pause, and may not have read all that its encoder sent
-// meanwhile. A takeover must see all of it to find where to continue. The caller holds s.mu.
-func (s *stream) awaitsBacklog(now time.Time) bool {
-	pauseThreshold := minPauseDuration
-	// A short pause does not extend the wait, or a starved standby would never take over.
-	if s.endUploadPresence != nil && !s.timeline.IsWriter() && s.hasPendingMedia && !s.wasReadingBacklog {
-		pauseThreshold = minStandbyPauseDuration
-	}
-	if !s.advancedAt.IsZero() && now.Sub(s.advancedAt) > pauseThreshold {
-		s.resumedAt = now
-	}
-	s.advancedAt = now
-	isReading := now.Sub(s.resumedAt) < backlogReadDelay || now.Sub(s.resumedAt) < minPauseDuration && s.uploads.IsReadingBacklog(now)
-	s.wasReadingBacklog = isReading && !wakeup.IsClosed(s.publisher.closing)
-	return s.wasReadingBacklog
 }
 
 // groupBySegment groups the parts of each segment, and keeps the order within a rendition. A segment that is complete at

@@ -18,12 +18,13 @@ type Arrival struct {
 	IngestedAt            time.Time     `json:"ingested_at,omitzero"`
 }
 
-// ListArrivals returns the timing of the newest current segments, oldest first. A gap has no IngestedAt.
+// ListArrivals returns the timing of the newest current segments, oldest first. A gap has no IngestedAt, and neither has a segment
+// of an earlier writer, whose clock may differ.
 func (h History) ListArrivals() (arrivals []Arrival) {
 	current := slices.Collect(h.IterateCurrent())
 	for _, record := range current[max(0, len(current)-maxArrivalCount):] {
 		arrival := Arrival{MSN: record.MSN, DiscontinuitySequence: record.DiscontinuitySequence, Duration: record.Duration}
-		if record.Kind == segment.KindMedia {
+		if record.Kind == segment.KindMedia && record.GetMediaEpoch() == current[len(current)-1].GetMediaEpoch() {
 			arrival.IngestedAt = record.IngestedAt
 		}
 		arrivals = append(arrivals, arrival)

@@ -47,7 +47,8 @@ func SealPart(record PartRecord, body []byte) (*Part, error) {
 	if r := record.Record; record.Index > 0 {
 		record.Record = Record{
 			Stream: r.Stream, Rendition: r.Rendition, MSN: r.MSN, Epoch: r.Epoch, Kind: r.Kind, DiscontinuitySequence: r.DiscontinuitySequence,
-			Extension: r.Extension, Duration: r.Duration, PartTarget: r.PartTarget, IngestedAt: r.IngestedAt, Media: Media{Tracks: r.Media.Tracks},
+			Extension: r.Extension, Duration: r.Duration, PartTarget: r.PartTarget, IngestedAt: r.IngestedAt,
+			PreviousEpoch: r.PreviousEpoch, Media: Media{Tracks: r.Media.Tracks},
 		}
 	}
 	frame, recordSize, err := sealFrame(partMagic, record, body)

@@ -164,6 +164,8 @@ func (r *Record) Continues(previous *Record) bool {
 	switch {
 	case r.MSN != previous.MSN+1, epochOrder < 0, r.DiscontinuitySequence < previous.DiscontinuitySequence:
 		return false
+	case r.Media.Period.ID != "" && r.Media.Period.ID == previous.Media.Period.ID:
+		return true // Every writer of one period gives a frame the same timestamp, so a fork at most repeats or omits some.
 	case (r.GetMediaEpoch() != previous.Epoch || previous.PartEpoch != Epoch{}) && r.Kind == KindMedia && previous.Kind == KindMedia:
 		return r.DiscontinuitySequence > previous.DiscontinuitySequence || r.PreviousEpoch == previous.Epoch && r.PreviousEpoch != Epoch{}
 	}

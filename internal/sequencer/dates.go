@@ -26,7 +26,7 @@ func (s *Sequencer) chooseDateOrigin(first *Media) {
 			}
 		}
 	}
-	isTakeover, measuredOrigin := isFirstPeriod && !run.hasEncoderDates && run.takeoverTime != nil, run.dateOrigin
+	isTakeover, measuredOrigin := isFirstPeriod && !run.hasEncoderDates && run.hasTakenOver, run.dateOrigin
 	if isTakeover {
 		run.dateOrigin = run.dateOrigin.Add(-maxTakeoverHole) // The next loop raises it to the previous writer's end. See maxDateHole.
 	}
@@ -67,7 +67,17 @@ func (s *Sequencer) chooseDateOrigin(first *Media) {
 // adoptEncoderDate makes renditions without dates, such as ffmpeg's subtitles, follow the date of media.
 func (r *Run) adoptEncoderDate(media *Media) {
 	if !media.ProgramDateTime.IsZero() && !media.IsAbsent {
-		r.dateOrigin, r.hasEncoderDates = media.ProgramDateTime.Add(-media.Start), true
+		r.dateOrigin, r.hasEncoderDates = media.ProgramDateTime.Add(r.dateShift-media.Start), true
+	}
+}
+
+// continueDates makes date that of the media time start, whatever dates the encoder gives queue.
+func (r *Run) continueDates(date time.Time, start time.Duration, queue []*queuedMedia) {
+	r.dateOrigin = date.Add(-start)
+	for index, queued := range queue {
+		if queued.Run == r && !queued.ProgramDateTime.IsZero() && (index == 0 || queued.Start <= start) {
+			r.dateShift, r.hasEncoderDates = r.dateOrigin.Add(queued.Start).Sub(queued.ProgramDateTime).Round(time.Millisecond), true
+		}
 	}
 }
 
@@ -78,7 +88,7 @@ func (t *track) computeDate(media *Media, target *period) time.Time {
 	date := media.Run.dateOrigin.Add(media.Start)
 	switch {
 	case !media.ProgramDateTime.IsZero():
-		return media.ProgramDateTime
+		return media.ProgramDateTime.Add(media.Run.dateShift)
 	case target.isInherited():
 		return getEndDate(t.head) // The earlier process chose the origin of its dates.
 	case t.isOpen() && !media.Run.hasEncoderDates:

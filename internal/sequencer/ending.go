@@ -234,6 +234,7 @@ func (s *Sequencer) startEnd(isAutomatic bool, now time.Time) {
 		s.encoderEndedAt, s.endRequestedAt = time.Time{}, time.Time{}
 	}
 	s.discardEndedMedia()
+	s.takeover = nil
 	for _, current := range s.tracks {
 		if current.queue, current.durations = nil, nil; current.isOpen() {
 			s.end.unconfirmedMSNs[current.name] = current.head.MSN + 1

@@ -25,6 +25,10 @@ type epochState struct {
 	// switchHoldBack is segment.Record.SwitchHoldBack. Like targetDuration, later writers inherit it.
 	switchHoldBack time.Duration
 	intervals
+	// takeover is nil unless one is pending.
+	takeover *pendingTakeover
+	// continuedSequence is the discontinuity sequence number of the previous writer's period if this epoch continues it, or nil.
+	continuedSequence *uint64
 }
 
 // NeedsEpoch reports whether the caller should claim the stream and call Seal.
@@ -74,9 +78,9 @@ func (s *Sequencer) applyGrant(grant Grant, now time.Time) {
 		s.grant = grant
 		publisherID := grant.Epoch.GetPublisherID()
 		if s.adoptEnd(newest, now); newest != nil && (newest.Epoch.GetPublisherID() != publisherID || newest.GetMediaEpoch().GetPublisherID() != publisherID) {
-			s.prepareTakeover(newest, grant, now)
+			s.takeover, s.expiredCount = &pendingTakeover{newest, now}, 0
 		}
-	} else if s.hasRaisedMinimum(grant) {
+	} else if grant = s.permitContinuedSequence(grant); s.hasRaisedMinimum(grant) {
 		s.periods = nil // A split network has healed.
 	}
 	s.grant, s.isWriter = grant, true

@@ -120,7 +120,7 @@ func (i *Input) isLive(now time.Time) bool {
 func (i *Input) replaceSelectedInput(now time.Time) {
 	s, own := i.output, i.newestRun
 	own.substitute = s.StartRun(false, cmp.Or(own.substitute, own).StartedAt)
-	own.substitute.JoinParts, own.substitute.IsContinuation = own.JoinParts, own.IsContinuation
+	own.substitute.JoinParts, own.substitute.SpliceParts, own.substitute.IsContinuation = own.JoinParts, own.SpliceParts, own.IsContinuation
 	s.inputSelection = inputSelection{selectedInput: i}
 	s.Describe(i.multivariant)
 	s.SetEncoderEnded(i.hasEnded, now)

@@ -32,6 +32,10 @@ type Run struct {
 	// JoinParts, if the adapter sets it, returns what plays from the media time start to the end of parts, which are
 	// the first of a segment. A takeover can then begin between two keyframes.
 	JoinParts func(parts []*Media, start time.Duration) (JoinedPart, error)
+	// SpliceParts, if the adapter sets it, returns the last of parts, which are consecutive, for a takeover from a locked encoder.
+	// A track in starts, by MP4 track ID, gets the samples of all parts from that decode time on, and firstTimes has that of
+	// the first. Video also gets what a decoder needs before it. The sequencer may shift the timestamps of all bodies of such a run.
+	SpliceParts func(parts []*Media, starts map[int64]int64) (body []byte, firstTimes map[int64]int64, err error)
 	// StartedAt is the argument of StartRun. Before the first Append, the adapter may lower it to its estimate of the
 	// encoder's start, and set IsContinuation if that encoder supplied the newest run of the restored Snapshot.
 	StartedAt      time.Time
@@ -43,17 +47,16 @@ type Run struct {
 	isEndReported bool
 	// substitute takes the run's media after another Input was selected, or is nil.
 	substitute *Run
-	// takeoverTime is the media time from which the run replaces another publisher's, or nil.
-	takeoverTime *time.Duration
+	// hasTakenOver is true once the run has replaced another publisher's.
+	hasTakenOver bool
 	// inheritedUntil is the media time up to which trailing tracks continue the period of an earlier process, or nil.
 	inheritedUntil *time.Duration
-	// publishedSubtitleEnd is the media time at which that publisher's subtitles end, or nil unless they were ahead of its video.
-	publishedSubtitleEnd *time.Duration
-	// publishedAudioEnd is the same for separate audio of HLS.
-	publishedAudioEnd *time.Duration
 	// dateOrigin is the program date-time of media time 0. It follows the encoder's dates if hasEncoderDates.
 	dateOrigin      time.Time
 	hasEncoderDates bool
+	// dateShift and shift make the encoder's dates and the bodies' timestamps continue those of a locked encoder.
+	dateShift time.Duration
+	shift     timestampShift
 }
 
 // AddEncoder records that an encoder which started at startedAt has joined r. If that is after an operator's end, it
@@ -121,9 +124,6 @@ type Media struct {
 	InitKeys, Keys     []segment.Key
 	Tags, PlaylistTags []string
 	HoldBack           time.Duration
-
-	// isJoined is true for the result of joinLeadingParts.
-	isJoined bool
 }
 
 func (m *Media) readTracks() []mediatime.Track { return segment.ReadTracks(m.Init, m.Body) }

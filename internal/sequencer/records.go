@@ -37,8 +37,8 @@ func (s *Sequencer) sealMedia(owner *track, media *Media, target *period, now ti
 		if media.SourceNumber != nil {
 			record.Source = segment.NewSource(*media.SourceNumber, media.Body)
 		}
-		if target.isInherited() && owner.head.Epoch != s.grant.Epoch {
-			record.PreviousEpoch = owner.head.Epoch
+		if owner.period == target && owner.head.Epoch != s.grant.Epoch {
+			record.PreviousEpoch = s.grant.GetStoredEpoch(owner.name, owner.head)
 		}
 		owner.filledCount = 0
 	}
@@ -51,7 +51,9 @@ func (s *Sequencer) sealMedia(owner *track, media *Media, target *period, now ti
 // computeDiscontinuitySequence returns the discontinuity sequence number of media, which follows the head of t in target.
 func (t *track) computeDiscontinuitySequence(media *Media, target *period) uint64 {
 	if t.period == target && t.head.Kind == segment.KindMedia && !media.IsAbsent {
-		if media.Discontinuity {
+		// Subtitles from before the start of their period have its number already, and the tag that started it adds none.
+		tagStartedPeriod := !t.mediaType.isAudioOrVideo() && (media.Start-target.start).Abs() < media.Duration/4
+		if media.Discontinuity && !tagStartedPeriod {
 			return t.head.DiscontinuitySequence + 1
 		}
 		return t.head.DiscontinuitySequence

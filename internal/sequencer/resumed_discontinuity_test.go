@@ -52,5 +52,5 @@ func TestRenditionsThatResumeOnBothSidesOfADiscontinuityGetOneSequenceNumber(t *
 		return nil
 	}
 	testutil.Must(t, compareSequences(sealResumedRenditions(t, 9)))
-	testutil.ExpectFailure(t, "N387", compareSequences(sealResumedRenditions(t, 6)))
+	testutil.Must(t, compareSequences(sealResumedRenditions(t, 6)))
 }

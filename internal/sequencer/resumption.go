@@ -116,7 +116,7 @@ func (s *Sequencer) resumeTrailingTracks(run *Run) bool {
 	resumed := slices.DeleteFunc(s.listQueuedTracks(), func(other *track) bool {
 		return !other.mediaType.isAudioOrVideo() || other.findPresent() == nil || other.findPresent().Run != run
 	})
-	if s.periodCount > 0 || run.inheritedUntil != nil || run.takeoverTime != nil || len(resumed) == 0 {
+	if s.periodCount > 0 || run.inheritedUntil != nil || run.hasTakenOver || len(resumed) == 0 {
 		return false
 	}
 	compareStarts := func(a, b *track) int { return cmp.Compare(a.findPresent().Start, b.findPresent().Start) }
@@ -209,6 +209,6 @@ func (s *Sequencer) precedesFirstPeriod(owner *track, media *Media) bool {
 		return false
 	}
 	first := s.periods[0]
-	runStartedEpoch := first.index == 1 && first.run == media.Run && media.Run.takeoverTime == nil
+	runStartedEpoch := first.index == 1 && first.run == media.Run && !media.Run.hasTakenOver
 	return runStartedEpoch && media.getMidpoint() < first.start
 }

@@ -127,7 +127,7 @@ func (s *Sequencer) measureLateness(owner *track, media *Media) (lateness time.D
 // positions, and the caller publishes all of them or calls Reset.
 func (s *Sequencer) Seal(grant Grant, now time.Time) []Draft {
 	s.applyGrant(grant, now)
-	for s.sealNextMedia(now) || s.resolveNextAbsence(now) || s.startPeriodIfDue(now) {
+	for s.resolveTakeover(now) && (s.sealNextMedia(now) || s.resolveNextAbsence(now) || s.startPeriodIfDue(now)) {
 	}
 	s.fillStoppedTracks(now)
 	s.sealEndIfDue(now)
@@ -176,6 +176,9 @@ func (s *Sequencer) reportLoss(lost *Media, reason string) {
 // sealNextMedia seals or rejects the earliest media that needs no decision about other tracks, and reports whether there was any.
 func (s *Sequencer) sealNextMedia(now time.Time) bool {
 	for _, current := range s.listQueuedTracks() {
+		s.skipPublishedMedia(current)
+	}
+	for _, current := range s.listQueuedTracks() {
 		if s.dropRepetition(current) {
 			return true
 		}
@@ -192,6 +195,7 @@ func (s *Sequencer) sealNextMedia(now time.Time) bool {
 				s.replaceWithGap(current, next)
 			}
 			s.splitOutage(current)
+			next.Run.shift.shiftMedia(next)
 			s.sealMedia(current, current.dequeue(), target, now)
 			return true
 		}
@@ -205,8 +209,6 @@ func (s *Sequencer) findRejectionReason(owner *track, media *Media, target *peri
 	switch {
 	case media.Part > 0 && (target == nil || target != owner.period || media.Part != owner.next.Part):
 		return reasonMissingPart
-	case media.Part == 0 && media.precedesTakeoverTime(), owner.repeatsSubtitles(media), owner.repeatsAudio():
-		return "it precedes the takeover by this publisher"
 	case target != owner.period && s.precedesHealing(owner, media):
 		return "the other side of a split network had used its number"
 	case target == nil && newest != nil && media.Run.index < newest.run.index,

@@ -157,7 +157,7 @@ func (s *Sequencer) alignWithSiblings(owner *track, media *Media, target *period
 // one segment counts as none: one gap then keeps the discontinuity at the same MSN in both.
 func (s *Sequencer) countOverlap(sibling *track, media *Media) uint64 {
 	next, head := sibling.findPresent(), sibling.head
-	if next == nil || next.Run != media.Run || !media.Run.isResumed || media.Run.takeoverTime != nil {
+	if next == nil || next.Run != media.Run || !media.Run.isResumed || media.Run.hasTakenOver {
 		return 0
 	}
 	countUntilNext := func(first sealedSegment) int64 {

@@ -8,9 +8,14 @@ import (
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
-// A new writer continues from its backlog at the media time up to which the previous one has shown the event. A later
-// start would empty the viewers' buffers, and an earlier one adds to their latency. Media that cannot start there
-// starts at the beginning of that segment. See journal/design/players/takeover.md.
+// A new writer resumes each track from its backlog where the previous writer has left it. A later start would omit media and
+// empty the viewers' buffers, and an earlier one adds to their latency.
+//
+//   - event_clock.go relates the two encoders by the time of arrival.
+//   - locked_encoders.go relates them exactly if their timestamps match. The period then continues.
+//   - resume_point.go starts one track at its media time.
+//
+// See journal/design/players/takeover.md and journal/design/storage/one-time-axis.md.
 
 const (
 	// maxTakeoverIntervals is the lateness of a rendition, in segment intervals, at which a writer's lease ends.
@@ -26,288 +31,242 @@ const (
 	minJoinedDuration = 100 * time.Millisecond
 )
 
-// JoinedPart is an independent part that starts a segment.
-type JoinedPart struct {
-	Body []byte
-	// Delay is the time by which it begins after the requested start. It is at most one audio frame.
-	Delay time.Duration
+// pendingTakeover lasts from a grant that replaces another publisher until the backlog shows where to resume. Nothing is sealed meanwhile.
+type pendingTakeover struct {
+	// previous is that publisher's last record.
+	previous  *segment.Record
+	grantedAt time.Time
 }
 
-// prepareTakeover drops the media that the previous writer has already shown, at one media time in all tracks except
-// subtitles and audio that were ahead. previous is that writer's last record.
-func (s *Sequencer) prepareTakeover(previous *segment.Record, grant Grant, now time.Time) {
-	interval := s.getSegmentInterval()
-	s.expiredCount = 0
-	if s.newestRun == nil {
-		return
-	}
-	maxLag := time.Duration(maxTakeoverIntervals * float64(interval))
-	leadingType, leading := typeVideo, s.listLeadingMedia(typeVideo)
-	if audio := s.listLeadingMedia(typeAudio); len(audio) > 0 && (len(leading) == 0 || audio[len(audio)-1].IngestedAt.Sub(leading[len(leading)-1].IngestedAt) > maxLag) {
-		leadingType, leading = typeAudio, audio
-	}
-	leading = s.prependEarlierMedia(leading, leadingType)
-	lastVideoAt, shownUntil := s.findShownTime(previous, grant, leadingType, maxLag, now)
-	leading = backdateBurst(leading, maxLag)
-	if len(leading) == 0 || leading[0].IngestedAt.Add(-leading[0].Duration).After(shownUntil) {
-		return
-	}
-	run, start := locateArrivalTime(leading, shownUntil)
-	if shownUntil.Equal(lastVideoAt) {
-		head := s.findLastHead(previous.Epoch, leadingType)
-		// Only the arrivals show whether the writer was late too. Joined parts would omit what a muxer's usual batches make look late.
-		if len(grant.Arrivals[head.Rendition]) > 0 && run.JoinParts == nil {
-			start += measureOwnLateness(leading, run, start, shownUntil)
-		}
-		lateness := s.measureWriterLateness(head, grant, leading, run, start)
-		start, lastVideoAt, shownUntil = start-lateness, lastVideoAt.Add(-lateness), shownUntil.Add(-lateness)
-	}
-	run.publishedSubtitleEnd = s.locatePublishedEnd(typeSubtitles, previous.Epoch, leading, run, start, shownUntil.Sub(lastVideoAt))
-	if run.publishedAudioEnd = nil; leadingType == typeVideo && run.JoinParts == nil {
-		run.publishedAudioEnd = s.locatePublishedEnd(typeAudio, previous.Epoch, leading, run, start, shownUntil.Sub(lastVideoAt))
-	}
-	// An encoder that stopped well before the writer has nothing but old media to join.
-	last := leading[len(leading)-1]
-	age := shownUntil.Sub(last.IngestedAt)
-	hasStopped := age > interval || !last.HasMoreParts && age > 2*last.getPartTarget()
-	if run.JoinParts == nil {
-		start = s.findSegmentStart(leading, run, start-s.measureMissingAudio(previous.Epoch, interval))
-	} else if !hasStopped {
-		start = s.limitToQueuedParts(run, start)
-	}
-	run.takeoverTime = &start
-	for _, current := range s.listTracks() {
-		if !hasStopped {
-			s.joinLeadingParts(current, run)
-		}
-		for len(current.queue) > 0 && (current.queue[0].precedesTakeover(run) || current.repeatsSubtitles(&current.queue[0].Media) || current.repeatsAudio()) {
-			s.reportDemotion(current.queue[0])
-			current.dequeue()
-		}
-	}
+// runMapping relates the previous writer's records to the media of run.
+type runMapping struct {
+	run *Run
+	// leadingType is that of the media behind both clocks: video, unless either encoder has none at present.
+	leadingType mediaType
+	own, writer eventClock
+	// dateOrigin is the writer's date for media time 0 of writer, and offset converts that media time to the one of run.
+	dateOrigin time.Time
+	offset     time.Duration
+	// omitted is how much later the writer's records are taken to have arrived, because they are older than a lease permits.
+	// Unless isClockKnown, the cause may be the writer's clock.
+	omitted      time.Duration
+	isClockKnown bool
 }
 
-// backdateBurst returns queue, unless some of it was read at once after a silence of over maxLag, as from a connection that
-// stayed open during a pause of the publisher. It then returns copies with the times at which a live encoder sent them.
-func backdateBurst(queue []*queuedMedia, maxLag time.Duration) []*queuedMedia {
-	backdated, hasBurst := make([]*queuedMedia, len(queue)), false
-	for index, queued := range slices.Backward(queue) {
-		backdated[index] = new(*queued)
-		if index+1 < len(queue) && queue[index+1].Run == queued.Run {
-			if interval := queue[index+1].getEnd() - queued.getEnd(); queue[index+1].IngestedAt.Sub(queued.IngestedAt) < interval/3 {
-				backdated[index].IngestedAt = backdated[index+1].IngestedAt.Add(-interval)
+// locateEnd returns the media time of m.run at which head ends.
+func (m *runMapping) locateEnd(head *segment.Record) time.Duration {
+	return getEndDate(head).Sub(m.dateOrigin) + m.offset
+}
+
+func (s *Sequencer) getMaxLag() time.Duration {
+	return time.Duration(maxTakeoverIntervals * float64(s.getSegmentInterval()))
+}
+
+// resolveTakeover ends the pending takeover unless media that is yet to arrive may move its start, and reports whether none is pending.
+func (s *Sequencer) resolveTakeover(now time.Time) bool {
+	if s.takeover == nil {
+		return true
+	}
+	isFinal := s.isDraining || s.isEndDue(now)
+	mayWait := !isFinal && now.Sub(s.takeover.grantedAt) < s.getMaxLag()
+	runs := s.listQueuedRuns()
+	for index, run := range runs {
+		mapping, isNewest := s.mapRun(run, now), index == len(runs)-1
+		isArriving := isNewest && now.Sub(s.suppliedAt) < min(s.getSegmentInterval()/2, maxBurstPause)
+		if mayWait && isArriving && mapping.own.isCatchingUp(s.getSegmentInterval()) {
+			return false
+		}
+		switch ends, outcome := s.matchTimestamps(mapping, now); {
+		case outcome == timestampsMatch:
+			s.continuePeriod(mapping, ends)
+			return true
+		case outcome == timestampsAwaited && mayWait && isNewest:
+			return false
+		}
+		if start, hasMedia := s.chooseStart(mapping, isNewest); hasMedia || isNewest && isFinal {
+			s.resumeTracks(mapping, start)
+			return true
+		}
+	}
+	if len(runs) == 0 && (isFinal || !mayWait) {
+		s.takeover = nil
+	}
+	return s.takeover == nil
+}
+
+// listQueuedRuns returns the runs that have queued audio or video, oldest first.
+func (s *Sequencer) listQueuedRuns() (runs []*Run) {
+	for _, current := range s.listQueuedTracks() {
+		for _, queued := range current.queue {
+			if current.mediaType.isAudioOrVideo() && !queued.IsAbsent && !slices.Contains(runs, queued.Run) {
+				runs = append(runs, queued.Run)
 			}
 		}
 	}
-	for index, queued := range queue {
-		if index > 0 { // An encoder that catches up had not sent the media before its predecessor.
-			backdated[index].IngestedAt = getLaterTime(backdated[index].IngestedAt, backdated[index-1].IngestedAt)
-		}
-		hasBurst = hasBurst || queued.IngestedAt.Sub(backdated[index].IngestedAt) > maxLag
-	}
-	if hasBurst {
-		return backdated
-	}
-	return queue
+	slices.SortFunc(runs, func(a, b *Run) int { return cmp.Compare(a.index, b.index) })
+	return runs
 }
 
-// findShownTime returns, on this publisher's clock, when the previous writer's last media of leadingType was ingested, and the
-// arrival time at which this writer continues. That is later only if it would precede the previous writer's last delivery
-// or audio by more than a lease permits. The duration of the takeover itself does not count.
-func (s *Sequencer) findShownTime(previous *segment.Record, grant Grant, leadingType mediaType, maxLag time.Duration, now time.Time) (ingestedAt, shownUntil time.Time) {
-	epoch, silentSince := previous.GetMediaEpoch(), cmp.Or(grant.SilentSince, now)
-	convertTime := func(writerTime time.Time) time.Time {
-		return slices.MinFunc([]time.Time{grant.ConvertTime(epoch, writerTime), silentSince}, time.Time.Compare)
+// listCurrentHeads returns, by rendition, the heads of selectedType that are media of the previous writer's last period.
+func (s *Sequencer) listCurrentHeads(selectedType mediaType) map[string]*segment.Record {
+	heads := map[string]*segment.Record{}
+	for name, current := range s.tracks {
+		if current.mediaType == selectedType && s.hasCurrentHead(current) {
+			heads[name] = current.head
+		}
 	}
-	ingestedAt = convertTime(cmp.Or(s.findLastIngestTime(previous.Epoch, leadingType), previous.IngestedAt))
-	shownUntil = ingestedAt
-	if audioAt := s.findLastIngestTime(previous.Epoch, typeAudio); !audioAt.IsZero() {
-		shownUntil = getLaterTime(shownUntil, convertTime(audioAt).Add(-maxLag))
+	return heads
+}
+
+func (s *Sequencer) hasCurrentHead(owner *track) bool {
+	return owner.head != nil && owner.head.Kind == segment.KindMedia && owner.head.DiscontinuitySequence == s.findGreatestSequence()
+}
+
+// mapRun requires that run is in listQueuedRuns.
+func (s *Sequencer) mapRun(run *Run, now time.Time) *runMapping {
+	previous := s.takeover.previous
+	m := &runMapping{run: run, leadingType: typeVideo, own: s.buildOwnClock(run, typeVideo), dateOrigin: previous.ProgramDateTime}
+	if audio := s.buildOwnClock(run, typeAudio); audio != nil && (m.own == nil || audio[len(audio)-1].end-m.own[len(m.own)-1].end > s.getMaxLag()) {
+		m.leadingType, m.own = typeAudio, audio
 	}
-	earliest := silentSince.Add(-maxLag)
-	if _, isClockKnown := grant.ClockOffsets[epoch.Publisher]; isClockKnown {
+	heads := map[string]*segment.Record{previous.Rendition: previous}
+	for _, selectedType := range []mediaType{typeAudio, typeVideo, m.leadingType} {
+		if current := s.listCurrentHeads(selectedType); len(current) > 0 {
+			heads = current
+		}
+	}
+	m.writer = buildWriterClock(heads, s.grant, m.dateOrigin, now.Add(-s.getBacklogTimeout()))
+
+	// Without the clocks' offset, only the origin's time of the last delivery bounds the writer's times.
+	latest := cmp.Or(s.grant.SilentSince, s.takeover.grantedAt)
+	earliest, lastAt := latest.Add(-s.getMaxLag()), m.writer[len(m.writer)-1].at
+	if _, m.isClockKnown = s.grant.ClockOffsets[previous.GetMediaEpoch().Publisher]; m.isClockKnown {
 		earliest = earliest.Add(-maxDeliveryDelay)
-		if slices.ContainsFunc(s.listLeadingMedia(leadingType), func(queued *queuedMedia) bool {
-			return queued.IngestedAt.Sub(shownUntil) > maxTakeoverHole && queued.IngestedAt.Before(earliest)
-		}) {
-			s.ReportProblem("the takeover omitted %s of media, because the previous writer's last segment was that much older than its lease permits", earliest.Sub(shownUntil).Round(time.Millisecond))
-		}
 	}
-	return ingestedAt, getLaterTime(shownUntil, earliest)
+	m.omitted = max(earliest.Sub(lastAt), 0)
+	correction := min(m.omitted, latest.Sub(lastAt))
+	for index := range m.writer {
+		m.writer[index].at = m.writer[index].at.Add(correction)
+	}
+	m.offset = m.own.measureOffset(m.writer)
+	return m
 }
 
-// measureMissingAudio returns the time by which the writer of epoch has published less audio than video, if that is most of a
-// whole audio segment, as after a failure between two uploads. It ignores audio that had stopped over 1.5 intervals earlier.
-func (s *Sequencer) measureMissingAudio(epoch segment.Epoch, interval time.Duration) (missing time.Duration) {
-	video := s.findLastHead(epoch, typeVideo)
+// findShownEnd returns the media time of m.run up to which the previous writer has shown the event: the end of its leading
+// tracks, unless their audio went on for longer than a lease permits.
+func (s *Sequencer) findShownEnd(m *runMapping) time.Duration {
+	end := m.writer[len(m.writer)-1].end + m.offset
+	for _, head := range s.listCurrentHeads(typeAudio) {
+		end = max(end, m.locateEnd(head)-s.getMaxLag())
+	}
+	return end
+}
+
+// chooseStart returns the media time at which the leading tracks of m.run start a new period. hasMedia is false if none is queued from there on.
+func (s *Sequencer) chooseStart(m *runMapping, isNewest bool) (start time.Duration, hasMedia bool) {
+	shownEnd, queuedEnd := s.findShownEnd(m), m.own[len(m.own)-1].end
+	if m.run.JoinParts == nil {
+		start = s.findSegmentStart(m, shownEnd)
+		return start, start < queuedEnd
+	}
+	start = shownEnd
+	if end, isKnown := s.locateCommonEnd(m, m.leadingType, shownEnd); isKnown {
+		start = end
+	}
+	// Viewers of parts cannot wait for the next one. An encoder that stopped well before the writer has only old media to join.
+	hasStopped := !isNewest
 	for _, current := range s.listQueuedTracks() {
-		if head := current.head; current.mediaType == typeAudio && head != nil && head.Kind == segment.KindMedia && head.Epoch == epoch && head.PartTarget == 0 &&
-			head.DiscontinuitySequence == video.DiscontinuitySequence && !video.ProgramDateTime.IsZero() {
-			if lag := getEndDate(video).Sub(getEndDate(head)); lag > head.Duration*3/4 && lag < interval*3/2 {
-				missing = max(missing, lag)
-			}
+		if last := current.queue[len(current.queue)-1]; last.Run == m.run && last.getEnd() == queuedEnd {
+			age := shownEnd - queuedEnd
+			hasStopped = hasStopped || age > s.getSegmentInterval() || !last.HasMoreParts && age > 2*last.getPartTarget()
 		}
 	}
-	return missing
-}
-
-// findLastIngestTime returns when the newest media of selectedType among the heads of epoch was ingested, or the zero time.
-func (s *Sequencer) findLastIngestTime(epoch segment.Epoch, selectedType mediaType) time.Time {
-	return s.findLastHead(epoch, selectedType).IngestedAt
-}
-
-// findLastHead returns the media of selectedType that was ingested last among the heads of epoch, or the zero record.
-func (s *Sequencer) findLastHead(epoch segment.Epoch, selectedType mediaType) *segment.Record {
-	last := &segment.Record{}
-	for _, current := range s.listTracks() {
-		if head := current.head; head != nil && current.mediaType == selectedType && head.Kind == segment.KindMedia && head.Epoch == epoch && head.IngestedAt.After(last.IngestedAt) {
-			last = head
-		}
+	if hasStopped {
+		return start, start+minJoinedDuration/2 <= queuedEnd
 	}
-	return last
+	return s.limitToQueuedParts(m.run, min(start, queuedEnd)), true
 }
 
-// listLeadingMedia returns the queued media, without the absent, of the track of selectedType that is furthest ahead.
-func (s *Sequencer) listLeadingMedia(selectedType mediaType) []*queuedMedia {
-	return s.listLeadingMediaBefore(selectedType, nil)
-}
-
-// listLeadingMediaBefore is listLeadingMedia for the media that precedes limit, unless that is nil.
-func (s *Sequencer) listLeadingMediaBefore(selectedType mediaType, limit *queuedMedia) (leading []*queuedMedia) {
+// findSegmentStart returns the start of the leading segment of m.run that contains mediaTime. It may not be queued yet.
+func (s *Sequencer) findSegmentStart(m *runMapping, mediaTime time.Duration) time.Duration {
+	var starts []time.Duration
 	for _, current := range s.listQueuedTracks() {
-		present := slices.DeleteFunc(slices.Clone(current.queue), func(queued *queuedMedia) bool {
-			return queued.IsAbsent || limit != nil && cmp.Or(cmp.Compare(queued.Run.index, limit.Run.index), cmp.Compare(queued.getMidpoint(), limit.Start)) >= 0
-		})
-		if len(present) > 0 && current.mediaType == selectedType && (leading == nil || compareMedia(present[len(present)-1], leading[len(leading)-1]) > 0) {
-			leading = present
-		}
-	}
-	return leading
-}
-
-// prependEarlierMedia extends leading, whose track may be new, with the video and audio that any track holds from before
-// its start. It prefers leadingType.
-func (s *Sequencer) prependEarlierMedia(leading []*queuedMedia, leadingType mediaType) []*queuedMedia {
-	for len(leading) > 0 {
-		var earlier []*queuedMedia
-		for _, selectedType := range []mediaType{leadingType, typeVideo, typeAudio} {
-			if earlier = s.listLeadingMediaBefore(selectedType, leading[0]); len(earlier) > 0 {
-				break
+		for _, queued := range current.queue {
+			if current.mediaType != m.leadingType || queued.Run != m.run || queued.IsAbsent {
+				continue
+			}
+			addStart := func(boundary time.Duration) {
+				maxHole := min(maxTakeoverHole, queued.Duration/4)
+				if current.leavesDateHole(&queued.Media, boundary) {
+					maxHole = min(maxHole, maxDateHole)
+				}
+				if boundary <= mediaTime+maxHole {
+					starts = append(starts, boundary)
+				}
+			}
+			if queued.Part == 0 {
+				addStart(queued.Start)
+			}
+			if !queued.HasMoreParts {
+				addStart(queued.getEnd())
 			}
 		}
-		if len(earlier) == 0 {
-			break
-		}
-		leading = append(earlier, leading...)
 	}
-	return leading
+	if len(starts) == 0 {
+		return mediaTime
+	}
+	return slices.Max(starts)
 }
 
-// locateArrivalTime returns the media time that the encoder of queue had reached at arrivalTime, at most the end of queue.
-func locateArrivalTime(queue []*queuedMedia, arrivalTime time.Time) (*Run, time.Duration) {
-	for _, queued := range queue {
-		if delay := queued.IngestedAt.Sub(arrivalTime); delay >= 0 {
-			return queued.Run, max(queued.getEnd()-delay, queued.Start)
-		}
-	}
-	last := queue[len(queue)-1]
-	return last.Run, last.getEnd()
-}
-
-// findSegmentStart returns the start of the segment of run that contains mediaTime. That segment may follow queue.
-func (s *Sequencer) findSegmentStart(queue []*queuedMedia, run *Run, mediaTime time.Duration) time.Duration {
-	start := mediaTime
-	for _, queued := range queue {
-		mayStartAt := func(boundary time.Duration) bool {
-			maxHole := min(maxTakeoverHole, queued.Duration/4)
-			if s.leavesDateHole(&queued.Media, boundary) {
-				maxHole = min(maxHole, maxDateHole)
-			}
-			return queued.Run == run && boundary <= mediaTime+maxHole
-		}
-		if queued.Part == 0 && mayStartAt(queued.Start) {
-			start = queued.Start
-		}
-		if !queued.HasMoreParts && mayStartAt(queued.getEnd()) {
-			start = queued.getEnd()
-		}
-	}
-	return start
-}
-
-// leavesDateHole reports whether the encoder of media dates mediaTime more than maxDateHole after the head of its track.
-func (s *Sequencer) leavesDateHole(media *Media, mediaTime time.Duration) bool {
-	head := s.tracks[media.Rendition].head
-	return head != nil && !media.ProgramDateTime.IsZero() && media.ProgramDateTime.Add(mediaTime-media.Start).Sub(getEndDate(head)) > maxDateHole
+// leavesDateHole reports whether the encoder of media dates mediaTime more than maxDateHole after the head of t.
+func (t *track) leavesDateHole(media *Media, mediaTime time.Duration) bool {
+	return t.head != nil && !media.ProgramDateTime.IsZero() && media.ProgramDateTime.Add(mediaTime-media.Start).Sub(getEndDate(t.head)) > maxDateHole
 }
 
 // limitToQueuedParts returns the latest media time up to start at which every running track of run can join its parts.
 func (s *Sequencer) limitToQueuedParts(run *Run, start time.Duration) time.Duration {
 	limited := start
 	for _, current := range s.listQueuedTracks() {
-		if last := current.queue[len(current.queue)-1]; last.Run == run && current.mediaType.isAudioOrVideo() && start-last.getEnd() < s.getSegmentInterval()/2 {
+		last := current.queue[len(current.queue)-1]
+		if last.Run == run && current.mediaType.isAudioOrVideo() && start-last.getEnd() < s.getSegmentInterval()/2 {
 			limited = min(limited, last.getEnd()-minJoinedDuration)
 		}
 	}
 	return limited
 }
 
-// joinLeadingParts replaces the queued parts of owner, from the start of their segment through the takeoverTime of
-// run, with one part that starts the segment at that time. Without Run.JoinParts, it can only drop whole parts of audio.
-func (s *Sequencer) joinLeadingParts(owner *track, run *Run) {
-	start := *run.takeoverTime
-	lastIndex := slices.IndexFunc(owner.queue, func(queued *queuedMedia) bool {
-		return queued.Run == run && queued.getEnd() >= start+minJoinedDuration/2
-	})
-	if lastIndex < 0 {
-		return
+// locateCommonEnd returns the media time up to which the previous writer has published every track of selectedType. Those share one
+// start, because they may have to number their segments alike. A track that ends over one upload before shownEnd had stopped, and replays nothing.
+func (s *Sequencer) locateCommonEnd(m *runMapping, selectedType mediaType, shownEnd time.Duration) (commonEnd time.Duration, isKnown bool) {
+	maxLag := s.getSegmentInterval() * 3 / 2
+	if selectedType == typeVideo {
+		maxLag = s.getSegmentInterval() / 2 // The viewers of the other variants see that time twice.
 	}
-	last := owner.queue[lastIndex]
-	firstIndex := lastIndex - last.Part
-	if firstIndex < 0 || !last.isPart() {
-		return
-	}
-	var parts []*Media
-	for index, queued := range owner.queue[firstIndex : lastIndex+1] {
-		if parts = append(parts, &queued.Media); queued.IsAbsent || queued.Part != index {
-			return
+	for _, head := range s.listCurrentHeads(selectedType) {
+		if end := m.locateEnd(head); shownEnd-end < maxLag && (!isKnown || end < commonEnd) {
+			commonEnd, isKnown = end, true
 		}
 	}
-	first := *owner.queue[firstIndex]
-	first.Start, first.Duration, first.Body, first.HasMoreParts = last.Start, last.Duration, last.Body, last.HasMoreParts
-	first.IngestedAt, first.isJoined = last.IngestedAt, true
-	if run.JoinParts == nil && (owner.mediaType != typeAudio || !last.IsIndependent) {
-		return
-	}
-	if run.JoinParts != nil {
-		first.Start = max(start, last.Start)
-		joined, err := run.JoinParts(parts, first.Start)
-		if first.Start += joined.Delay; err != nil || first.Start >= last.getEnd() {
-			return // The parts have too few frames, and the track starts at its next segment.
-		}
-		first.Body, first.Duration = joined.Body, last.getEnd()-first.Start
-	}
-	if !first.ProgramDateTime.IsZero() {
-		first.ProgramDateTime = first.ProgramDateTime.Add(first.Start - parts[0].Start)
-	}
-	removedCount := len(parts) - 1
-	owner.queue = slices.Replace(owner.queue, firstIndex, lastIndex+1, &first)
-	for _, following := range owner.queue[firstIndex+1:] {
-		if following.Part == 0 {
-			return
-		}
-		following.Part -= removedCount
-	}
-	owner.joinedPartCount += removedCount
+	return commonEnd, isKnown
 }
 
-// precedesTakeover reports whether m, the first of its queue, is older than the takeoverTime of run. A leading part
-// belongs to a dropped segment.
-func (m *queuedMedia) precedesTakeover(run *Run) bool {
-	return m.Part > 0 || m.Run.index < run.index || m.Run == run && m.precedesTakeoverTime()
-}
-
-// precedesTakeoverTime reports whether most of m, which starts a segment, precedes the takeoverTime of its run, if any.
-func (m *Media) precedesTakeoverTime() bool {
-	return m.Run.takeoverTime != nil && !m.isJoined && m.getMidpoint() < *m.Run.takeoverTime
+// resumeTracks ends the takeover with a new period, in which the leading tracks start at the media time start. The others
+// resume at their own end, or with the leading ones if those repeat its time.
+func (s *Sequencer) resumeTracks(m *runMapping, start time.Duration) {
+	shownEnd := s.findShownEnd(m)
+	if m.isClockKnown && m.omitted > maxTakeoverHole && m.own[0].end < shownEnd {
+		s.ReportProblem("the takeover omitted %s of media, because the previous writer's last segment was that much older than its lease permits",
+			m.omitted.Round(time.Millisecond))
+	}
+	for _, current := range s.tracks {
+		resumeAt := start
+		followsLeading := current.mediaType == typeVideo || current.mediaType == m.leadingType
+		if end, isKnown := s.locateCommonEnd(m, current.mediaType, shownEnd); isKnown && !followsLeading {
+			if resumeAt = min(start, end); end-shownEnd > maxTakeoverHole {
+				resumeAt = max(start, min(end, shownEnd+maxLateness)-m.omitted)
+			}
+		}
+		current.resumePoint = &resumePoint{run: m.run, at: resumeAt, grantedAt: s.takeover.grantedAt}
+	}
+	m.run.hasTakenOver, s.takeover = true, nil
 }

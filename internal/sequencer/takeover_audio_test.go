@@ -41,7 +41,7 @@ func takeOverWithTrailingRendition(t *testing.T, entry segment.MultivariantEntry
 }
 
 func TestTakeoverPublishesTheAudioThatTheWriterLacked(t *testing.T) {
-	for lagCount, expected := range []string{"[a5 a6 b5 b6]", "[a4 a5 a6 b4 b5 b6]", "[a5 a6 b5 b6]"} {
+	for lagCount, expected := range []string{"[a5 a6 b5 b6]", "[a5 a6 b4 b5 b6]", "[a5 a6 b5 b6]"} {
 		entry := segment.MultivariantEntry{Tag: playlist.TagMedia, Attributes: "TYPE=AUDIO"}
 		if actual := fmt.Sprint(takeOverWithTrailingRendition(t, entry, lagCount)); actual != expected {
 			t.Errorf("audio %d segments behind: expected %s, got %s", lagCount, expected, actual)

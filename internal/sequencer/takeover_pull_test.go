@@ -16,13 +16,11 @@ func TestTakeoverDoesNotRepeatTheFirstSegmentsOfAPull(t *testing.T) {
 		testutil.Must(t, f.Append(media, f.now))
 	}
 	f.offerTakeover(200 * time.Millisecond) // The writer has published segment 2.
-	var violation error
 	drafts := f.Seal(f.offer, f.now)
 	if len(drafts) == 0 || string(drafts[len(drafts)-1].Body) != "2" || len(f.TakeProblems()) > 0 {
 		t.Fatalf("expected segment 2 last and no problem, got %v", drafts)
 	}
 	if len(drafts) > 1 {
-		violation = fmt.Errorf("%d segments were sealed, expected only segment 2", len(drafts))
+		t.Errorf("%d segments were sealed, expected only segment 2", len(drafts))
 	}
-	testutil.ExpectFailure(t, "N317", violation)
 }

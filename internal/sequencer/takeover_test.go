@@ -13,6 +13,7 @@ import (
 func (f *fixture) offerTakeover(age time.Duration) {
 	f.offer.Heads = map[string]segment.Record{"a": {
 		Kind: segment.KindMedia, MSN: 9, Epoch: segment.Epoch{Counter: 1, Publisher: "other"}, IngestedAt: f.now.Add(-age), Duration: time.Second, TargetDuration: 1,
+		ProgramDateTime: f.now.Add(-age - time.Second),
 	}}
 }
 
@@ -138,7 +139,7 @@ func TestTakeoverRepeatsNothingOfARunThatEndedEarlier(t *testing.T) {
 func (f *fixture) offerTakeoverAfterStoppedVariant(age time.Duration) {
 	f.offerTakeover(age + 2*time.Second)
 	running := f.offer.Heads["a"]
-	running.IngestedAt = f.now.Add(-age)
+	running.IngestedAt, running.ProgramDateTime = f.now.Add(-age), f.now.Add(-age-running.Duration)
 	f.offer.Heads["b"] = running
 }
 

@@ -1,12 +1,10 @@
 package sequencer
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/replication"
-	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 func TestTakeoverRepeatsNoUploadThatTheStandbyHadYetToRead(t *testing.T) {
@@ -16,18 +14,28 @@ func TestTakeoverRepeatsNoUploadThatTheStandbyHadYetToRead(t *testing.T) {
 	f.now = f.now.Add(2 * time.Second)
 	f.offerTakeover(0)
 	f.offer.SilentSince = f.now
-	drafts := f.Seal(f.offer, f.now)
-	f.supplyInRealTime(5, 7, time.Second, "a")
-	if drafts = append(drafts, f.Seal(f.offer, f.now)...); len(drafts) == 0 {
-		t.Fatal("expected a segment after the takeover, got none")
+	for index := 5; index <= 6; index++ {
+		if drafts := f.Seal(f.offer, f.now); len(drafts) > 0 {
+			t.Fatalf("expected no segment before a7, got %s", drafts[0].Body)
+		}
+		f.now = f.now.Add(5*time.Millisecond - time.Second)
+		f.supplyInRealTime(index, index, time.Second, "a")
 	}
-	var violation error
-	if first := string(drafts[0].Body); first == "a5" {
-		violation = fmt.Errorf("the takeover starts at %s, and repeats two segments", first)
-	} else if first != "a6" && first != "a7" {
-		t.Fatalf("expected a start at a6 or a7, got %s", first)
-	}
-	testutil.ExpectFailure(t, "N248", violation)
+	f.supplyInRealTime(7, 7, time.Second, "a")
+	f.expectFirstBody("a7", "it precedes the takeover")
+}
+
+// Whether its input had a hole or its encoder stays late, the viewers could only wait for what follows the writer's last segment.
+func TestTakeoverOmitsNothingOfAStandbyThatResumesInRealTime(t *testing.T) {
+	f := newFixture(t)
+	f.supplyInRealTime(0, 4, time.Second, "a")
+	f.now = f.now.Add(2 * time.Second)
+	f.offerTakeover(0)
+	f.offer.SilentSince = f.now
+	f.expectSealed("", "")
+	f.supplyInRealTime(5, 5, time.Second, "a")
+	f.now = f.now.Add(maxBurstPause)
+	f.expectFirstBody("a5", "")
 }
 
 func TestTakeoverOmitsNothingOfAWriterThatWasLateThroughoutTheBacklog(t *testing.T) {
@@ -44,15 +52,5 @@ func TestTakeoverOmitsNothingOfAWriterThatWasLateThroughoutTheBacklog(t *testing
 	f.offer.Arrivals = map[string][]replication.Arrival{"a": {
 		{MSN: 7, Duration: time.Second, IngestedAt: startedAt}, {MSN: 8, Duration: time.Second, IngestedAt: startedAt.Add(time.Second + lateness)},
 	}}
-	drafts := f.Seal(f.offer, f.now)
-	if len(drafts) == 0 {
-		t.Fatal("expected a segment after the takeover, got none")
-	}
-	var violation error
-	if first := string(drafts[0].Body); first == "a3" {
-		violation = fmt.Errorf("the takeover starts at %s, and omits a2", first)
-	} else if first != "a2" {
-		t.Fatalf("expected a start at a2, got %s", first)
-	}
-	testutil.ExpectFailure(t, "N248", violation)
+	f.expectFirstBody("a2", "")
 }

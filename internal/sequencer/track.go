@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/mediatime"
 	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/segment"
 )
@@ -65,6 +66,16 @@ type queuedMedia struct {
 	isCommonOutage bool
 	// needsReport is true if the publisher was the writer at IngestedAt or appendedAt, until the loss of the media has been reported.
 	needsReport bool
+	// tracks is nil before the first getTracks.
+	tracks *[]mediatime.Track
+}
+
+// getTracks is readTracks for a takeover, which examines the whole backlog repeatedly.
+func (m *queuedMedia) getTracks() []mediatime.Track {
+	if m.tracks == nil {
+		m.tracks = new(m.readTracks())
+	}
+	return *m.tracks
 }
 
 func compareMedia(a, b *queuedMedia) int {
@@ -117,6 +128,8 @@ type trackOutput struct {
 	// needsGap is true if head lacks its last parts, and no gap or discontinuity declares that yet.
 	needsGap   bool
 	dateRanges dateRangeTracker
+	// resumePoint is nil unless the track has yet to continue after a takeover.
+	resumePoint *resumePoint
 }
 
 // sealedSegment locates one MSN of a track on the timeline.

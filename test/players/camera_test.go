@@ -82,19 +82,28 @@ func formatAudioGroupOutput(ladder []cameraRendition, ingestURL string) string {
 // startCameraWithOutputs is startCamera for any outputs of ffmpeg's tee muxer, with audioCount audio streams.
 func startCameraWithOutputs(t *testing.T, ladder []cameraRendition, audioCount int, outputs []string) (stop func(os.Signal)) {
 	t.Helper()
+	return startCameraAt(t, time.Time{}, ladder, audioCount, outputs)
+}
+
+// startCameraAt is startCameraWithOutputs. If lockedStart, a whole second, is not zero, the timestamps are Unix times from then on.
+func startCameraAt(t *testing.T, lockedStart time.Time, ladder []cameraRendition, audioCount int, outputs []string) (stop func(os.Signal)) {
+	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testutil.Must(t, err)
 	t.Cleanup(func() { listener.Close() })
 	go func() {
 		if connection, err := listener.Accept(); err == nil {
 			defer connection.Close()
-			writeCameraFrames(connection)
+			writeCameraFrames(connection, cmp.Or(lockedStart, time.Now()))
 		}
 	}()
 
 	arguments := fmt.Sprintf("-hide_banner -nostdin -loglevel error -filter_threads 1 -probesize 32 -f rawvideo -pix_fmt yuv420p -s %dx%d -r %d -i tcp://%s"+
 		" -f lavfi -i sine=r=48000 -sws_flags neighbor -c:v libx264 -preset ultrafast -tune zerolatency -threads 1"+
 		" -c:a aac -aac_coder fast -b:a 64k -flags +global_header", cameraWidth, cameraHeight, cameraFrameRate, listener.Addr())
+	if !lockedStart.IsZero() {
+		arguments += fmt.Sprint(" -output_ts_offset ", lockedStart.Unix())
+	}
 	for index, rendition := range ladder {
 		arguments += fmt.Sprintf(" -map 0:v -s:v:%d %dx%d -b:v:%[1]d %[4]dk -maxrate:v:%[1]d %[4]dk -bufsize:v:%[1]d %[5]dk -g:v:%[1]d %[6]d",
 			index, rendition.height*16/9, rendition.height, rendition.kbps, rendition.kbps/2, cmp.Or(rendition.keyframeInterval, cameraFrameRate))
@@ -103,10 +112,10 @@ func startCameraWithOutputs(t *testing.T, ladder []cameraRendition, audioCount i
 }
 
 // writeCameraFrames writes until connection fails. A late frame keeps its scheduled time, so a slow encoder adds latency.
-func writeCameraFrames(connection net.Conn) {
+func writeCameraFrames(connection net.Conn, startTime time.Time) {
 	const lumaSize, gray, noiseAmplitude = cameraWidth * cameraHeight, 128, 96
 	frame := bytes.Repeat([]byte{gray}, lumaSize*3/2)
-	for index, startTime := 0, time.Now(); ; index++ {
+	for index := 0; ; index++ {
 		captureTime := startTime.Add(time.Duration(index) * time.Second / cameraFrameRate)
 		for offset := range lumaSize / 2 {
 			bitIndex := offset % cameraWidth * clockBitCount / cameraWidth

@@ -26,6 +26,9 @@ var (
 	takeoverPlayers = []player{defaultHLSJS, defaultShaka, defaultVideoJS, lowLatencyEmbedded}
 )
 
+// lockedPrefix before a protocol selects cameras with equal timestamps, whose takeovers have no discontinuity.
+const lockedPrefix = "locked "
+
 // ingestPair is a camera and its publisher.
 type ingestPair struct {
 	publisher    *localcluster.Publisher
@@ -37,8 +40,13 @@ func startIngestPair(t *testing.T, testCluster *localcluster.Cluster, protocol s
 	publisher := testCluster.AddPublisher("--rtmp-listen", rtmpAddress, "--srt-listen", srtAddress)
 	cluster.Restart(t, publisher.Process)
 	time.Sleep(rand.N(time.Second)) // The keyframes of two pairs are not aligned.
+	var lockedStart time.Time
+	protocol, isLocked := strings.CutPrefix(protocol, lockedPrefix)
+	if isLocked {
+		lockedStart = time.Now().Add(time.Second).Truncate(time.Second)
+	}
 	if protocol == "HLS" {
-		return ingestPair{publisher, startCameraWithOutputs(t, ladder, len(ladder), []string{formatHLSOutput(ladder, publisher.GetIngestURL(streamName))})}
+		return ingestPair{publisher, startCameraAt(t, lockedStart, ladder, len(ladder), []string{formatHLSOutput(ladder, publisher.GetIngestURL(streamName))})}
 	}
 	if protocol == "HLS parts" {
 		return ingestPair{publisher, startCameraWithPushedParts(t, ladder, publisher.GetIngestURL(streamName))}
@@ -52,7 +60,7 @@ func startIngestPair(t *testing.T, testCluster *localcluster.Cluster, protocol s
 	for index, rendition := range ladder {
 		outputs = append(outputs, fmt.Sprintf(`[f=%s:flush_packets=1:select=\'v:%d,a\']%s%s/%dp`, muxerAndURL[0], index, muxerAndURL[1], streamName, rendition.height))
 	}
-	return ingestPair{publisher, startCameraWithOutputs(t, ladder, 1, outputs)}
+	return ingestPair{publisher, startCameraAt(t, lockedStart, ladder, 1, outputs)}
 }
 
 // takeoverFaults are applied in this order, each to the pair that the previous one made active.
@@ -69,7 +77,7 @@ var takeoverFaults = []struct {
 
 func TestPlayersPlayThroughTakeovers(t *testing.T) {
 	testutil.RequireLongMode(t)
-	for _, protocol := range []string{"RTMP", "SRT", "fMP4", "HLS", "HLS parts"} {
+	for _, protocol := range []string{"RTMP", "SRT", "fMP4", "HLS", "HLS parts", lockedPrefix + "RTMP", lockedPrefix + "SRT", lockedPrefix + "HLS"} {
 		t.Run(protocol+" with one rendition", func(t *testing.T) { checkTakeovers(t, protocol, smallLadder, config.LatencyLow) })
 		t.Run(protocol+" with a ladder", func(t *testing.T) { checkTakeovers(t, protocol, twoRenditions, config.LatencyLow) })
 	}
@@ -80,7 +88,7 @@ func TestPlayersPlayThroughTakeovers(t *testing.T) {
 
 func checkTakeovers(t *testing.T, protocol string, ladder []cameraRendition, latency config.Latency) {
 	settlingTime := 4 * time.Second
-	if protocol == "HLS" || latency == config.LatencyNormal {
+	if strings.HasSuffix(protocol, "HLS") || latency == config.LatencyNormal {
 		settlingTime = 12 * time.Second // A viewer of whole segments reaches the discontinuity after 4 to 8 s.
 	}
 	testCluster := startLowLatencyCluster(t, config.TierSizes{Origins: 2, Shields: 1, Edges: 2}, 0)
@@ -97,6 +105,9 @@ func checkTakeovers(t *testing.T, protocol string, ladder []cameraRendition, lat
 				if count := countMediaRequests(observed, testCluster.GetNode("edge-2")); count > 0 {
 					t.Errorf("%s: expected no request for media to the backup edge, got %d", observed.player.name, count)
 				}
+			}
+			if log, _ := os.ReadFile(standby.publisher.LogPath); strings.HasPrefix(protocol, lockedPrefix) && strings.Contains(string(log), "discontinuity") {
+				t.Errorf("expected no discontinuity, got this log:\n%s", log)
 			}
 			active.signalCamera(syscall.SIGKILL)
 			active.publisher.Kill()

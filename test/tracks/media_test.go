@@ -11,7 +11,7 @@ import (
 
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 
-	"github.com/segrelay/segrelay/internal/ingest/packager"
+	"github.com/segrelay/segrelay/internal/mediatime"
 	"github.com/segrelay/segrelay/internal/sequencer"
 	"github.com/segrelay/segrelay/internal/testutil"
 )
@@ -60,7 +60,7 @@ func readTrack(t testing.TB, file []byte, isVideo bool) (described *fmp4.InitTra
 		return nil, nil
 	}
 	described = section.Tracks[index]
-	convertTicks := func(ticks int64) time.Duration { return packager.ConvertToDuration(ticks, int64(described.TimeScale)) }
+	convertTicks := func(ticks int64) time.Duration { return mediatime.ConvertToDuration(ticks, int64(described.TimeScale)) }
 	for _, fragment := range fragments {
 		for _, track := range slices.DeleteFunc(fragment.Tracks, func(track *fmp4.PartTrack) bool { return track.ID != described.ID }) {
 			ticks := int64(track.BaseTime)

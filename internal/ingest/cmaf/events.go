@@ -8,6 +8,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/ingest/packager"
 	"github.com/segrelay/segrelay/internal/ingest/scte35"
+	"github.com/segrelay/segrelay/internal/mediatime"
 	"github.com/segrelay/segrelay/internal/mp4box"
 )
 
@@ -45,7 +46,7 @@ func parseEvent(payload []byte) (parsed event, err error) {
 		return parsed, errors.New("its time is out of range")
 	}
 	parsed.Message, err = scte35.Parse(box.Data)
-	parsed.PTS, parsed.HasTime = packager.ConvertToDuration(ticks, timescale), true
+	parsed.PTS, parsed.HasTime = mediatime.ConvertToDuration(ticks, timescale), true
 	return parsed, err
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/ingest/packager"
+	"github.com/segrelay/segrelay/internal/mediatime"
 	"github.com/segrelay/segrelay/internal/mp4box"
 )
 
@@ -66,7 +67,7 @@ func (p *fragmentParser) readTrackFragment(box mp4box.Cursor) {
 		}
 		if owner.skipReason == "" {
 			convertTicks := func(ticks int64) time.Duration {
-				return packager.ConvertToDuration(owner.nextTicks+ticks, owner.timescale) + owner.editOffset
+				return mediatime.ConvertToDuration(owner.nextTicks+ticks, owner.timescale) + owner.editOffset
 			}
 			p.frames = append(p.frames, packager.Frame{
 				Track: owner.Track, DTS: convertTicks(0), PTS: convertTicks(sample.CompositionOffset),

@@ -5,13 +5,8 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/ingest/packager"
+	"github.com/segrelay/segrelay/internal/mediatime"
 	"github.com/segrelay/segrelay/internal/mp4box"
-)
-
-const (
-	// The sizes of the fields that precede the child boxes of a sample entry.
-	visualEntrySize = 78
-	audioEntrySize  = 28
 )
 
 // track is one trak box. Its Codec may be one that is not carried.
@@ -70,10 +65,10 @@ func (t *track) readEdits(edits mp4box.Cursor, movieTimescale int64) {
 	for count := edits.ReadNumber(4); count > 0; count-- {
 		duration, start := edits.ReadNumber(timeSize), edits.ReadNumber(timeSize)
 		if edits.ReadBytes(4); int32(start) != -1 {
-			t.editOffset -= packager.ConvertToDuration(start, t.timescale)
+			t.editOffset -= mediatime.ConvertToDuration(start, t.timescale)
 			return
 		}
-		t.editOffset += packager.ConvertToDuration(duration, movieTimescale)
+		t.editOffset += mediatime.ConvertToDuration(duration, movieTimescale)
 	}
 }
 
@@ -86,13 +81,13 @@ func (t *track) readSampleEntry(fourCC string, payload []byte) (skipReason strin
 	case packager.CodecAC3, packager.CodecEAC3:
 		return ""
 	case packager.CodecH264:
-		entry.ReadBytes(visualEntrySize)
+		entry.ReadBytes(mp4box.VisualEntrySize)
 		t.Config = entry.FindBox("avcC").Data
 	case packager.CodecH265:
-		entry.ReadBytes(visualEntrySize)
+		entry.ReadBytes(mp4box.VisualEntrySize)
 		t.Config = entry.FindBox("hvcC").Data
 	case packager.CodecAAC:
-		entry.ReadBytes(audioEntrySize)
+		entry.ReadBytes(mp4box.AudioEntrySize)
 		isCarried = t.readAudioDescriptors(entry.FindBox("esds"))
 	}
 	switch {
@@ -106,30 +101,11 @@ func (t *track) readSampleEntry(fourCC string, payload []byte) (skipReason strin
 	return ""
 }
 
-// readAudioDescriptors reads the AudioSpecificConfig from an esds box (ISO 14496-1, section 7.2.6).
+// readAudioDescriptors reads an esds box.
 func (t *track) readAudioDescriptors(box mp4box.Cursor) (isAAC bool) {
-	enterDescriptor := func() {
-		box.ReadBytes(1) // The order of the descriptors determines their tags.
-		var size int64
-		for value := int64(0x80); value&0x80 != 0; {
-			value = box.ReadNumber(1)
-			size = size<<7 | value&0x7f
-		}
-		box.Data = box.ReadBytes(size)
-	}
-	box.ReadFullHeader()
-	enterDescriptor()
-	flags := box.ReadNumber(3)
-	box.ReadBytes(flags >> 7 & 1 * 2)             // dependsOn_ES_ID
-	box.ReadBytes(box.ReadNumber(flags >> 6 & 1)) // URL
-	box.ReadBytes(flags >> 5 & 1 * 2)             // OCR_ES_Id
-	enterDescriptor()
-	switch objectType := box.ReadNumber(1); objectType {
+	switch objectType, config := mp4box.ReadDecoderConfig(box); objectType {
 	case 0x40, 0x67:
-		if box.ReadBytes(12); len(box.Data) > 0 { // The stream type, the buffer size and two bitrates precede it.
-			enterDescriptor()
-			t.Config = box.Data
-		}
+		t.Config = config
 	case 0x69, 0x6b:
 		t.Codec = "MPEG audio (MP2 or MP3)"
 	default:

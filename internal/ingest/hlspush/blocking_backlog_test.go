@@ -1,7 +1,6 @@
 package hlspush
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -32,9 +31,7 @@ func TestTakeoverDoesNotReplayTheBacklogOfABlockingEncoder(t *testing.T) {
 	if !strings.HasSuffix(continued, "xa22 xa23") {
 		t.Fatalf("expected a takeover that reaches segment 23, got %s", first.describe("a"))
 	}
-	var violation error
-	if strings.Contains(continued, "xa17") {
-		violation = fmt.Errorf("expected the segments from number 19 or 20 after the standby's, got %s", continued)
+	if strings.Contains(continued, "xa17") || !strings.Contains(continued, "xa20") {
+		t.Errorf("expected the segments from number 19 or 20 after the standby's, got %s", continued)
 	}
-	testutil.ExpectFailure(t, "N398", violation)
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/ac3"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/eac3"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+
+	"github.com/segrelay/segrelay/internal/mediatime"
 )
 
 // Constants of AC-3 and E-AC-3 (ETSI TS 102 366).
@@ -112,7 +114,7 @@ func MeasureDolbyFrame(data []byte, isAtEnd bool) (size int, duration time.Durat
 	if size == 0 {
 		return 0, 0, err
 	}
-	return size, ConvertToDuration(dolbyFrameTicks, int64(frames[0].sampleRate)), nil
+	return size, mediatime.ConvertToDuration(dolbyFrameTicks, int64(frames[0].sampleRate)), nil
 }
 
 // parseDolbyFormat returns the format of data, one frame. It returns previous, which may be nil, if that is equal.

@@ -10,6 +10,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 
 	"github.com/segrelay/segrelay/internal/ingest/packager"
+	"github.com/segrelay/segrelay/internal/mediatime"
 	"github.com/segrelay/segrelay/internal/sequencer"
 )
 
@@ -60,8 +61,8 @@ func (e encoder) generateFrames(source *packager.Source) (arrivals []arrival) {
 		arrivals = append(arrivals, arrival{source, at, frame})
 	}
 	for id := range e.audioCount {
-		for ticks := int64(0); packager.ConvertToDuration(ticks, sampleRate) < e.duration; ticks += 1024 {
-			dts := packager.ConvertToDuration(ticks, sampleRate)
+		for ticks := int64(0); mediatime.ConvertToDuration(ticks, sampleRate) < e.duration; ticks += 1024 {
+			dts := mediatime.ConvertToDuration(ticks, sampleRate)
 			addFrame(packager.Frame{Track: packager.Track{ID: id, Codec: packager.CodecAAC, Config: []byte{0x11, 0x90}, Language: []string{"eng", "a\"\n"}[id]}, DTS: dts, PTS: dts}, e.audioDelay)
 		}
 	}
@@ -118,7 +119,7 @@ func readSamples(parts []sequencer.Media, trackID int, timescale int64) (samples
 		for _, fragment := range fragments {
 			for _, track := range slices.DeleteFunc(fragment.Tracks, func(track *fmp4.PartTrack) bool { return track.ID != trackID }) {
 				ticks := int64(track.BaseTime)
-				convert := func(offset int64) time.Duration { return packager.ConvertToDuration(ticks+offset, timescale) }
+				convert := func(offset int64) time.Duration { return mediatime.ConvertToDuration(ticks+offset, timescale) }
 				for _, sample := range track.Samples {
 					if string(sample.Payload) != stereoSilence {
 						samples = append(samples, storedSample{getText(sample.Payload), convert(0), convert(int64(sample.PTSOffset)), convert(int64(sample.Duration))})

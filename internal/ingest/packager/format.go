@@ -12,6 +12,8 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+
+	"github.com/segrelay/segrelay/internal/mediatime"
 )
 
 const (
@@ -42,7 +44,7 @@ type format struct {
 }
 
 func (f *format) getFrameDuration() time.Duration {
-	return ConvertToDuration(f.frameTicks, f.timescale)
+	return mediatime.ConvertToDuration(f.frameTicks, f.timescale)
 }
 
 // canDescribe reports whether an initialization section of f, which may be nil, suits the samples of other. Only AAC has
@@ -58,9 +60,9 @@ func (f *format) hasSameLayout(other *format) bool {
 
 // alignFrame returns the start and duration of the audio frame at dts in whole ticks.
 func (f *format) alignFrame(dts time.Duration) (start, duration time.Duration) {
-	ticks := convertToTicks(dts, f.timescale)
-	start = ConvertToDuration(ticks, f.timescale)
-	return start, ConvertToDuration(ticks+f.frameTicks, f.timescale) - start
+	ticks := mediatime.ConvertToTicks(dts, f.timescale)
+	start = mediatime.ConvertToDuration(ticks, f.timescale)
+	return start, mediatime.ConvertToDuration(ticks+f.frameTicks, f.timescale) - start
 }
 
 // buildSilence returns a silent sample at the media time dts.

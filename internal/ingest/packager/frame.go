@@ -70,16 +70,6 @@ type Sink interface {
 	ReportProblem(format string, arguments ...any)
 }
 
-// ConvertToDuration returns the duration of ticks at timescale ticks per second.
-func ConvertToDuration(ticks, timescale int64) time.Duration {
-	return time.Duration(ticks/timescale)*time.Second + time.Duration(ticks%timescale*int64(time.Second)/timescale)
-}
-
-// convertToTicks inverts ConvertToDuration for a duration that is not negative.
-func convertToTicks(duration time.Duration, timescale int64) int64 {
-	return int64(duration/time.Second)*timescale + (int64(duration%time.Second)*timescale+int64(time.Second/2))/int64(time.Second)
-}
-
 // codecsByFourCC includes codecs that are not carried, so that messages can name them.
 var codecsByFourCC = map[string]Codec{
 	"avc1": CodecH264, "avc3": CodecH264, "hvc1": CodecH265, "hev1": CodecH265, "mp4a": CodecAAC, "ac-3": CodecAC3, "ec-3": CodecEAC3,

@@ -10,6 +10,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
+	"github.com/segrelay/segrelay/internal/mediatime"
 	"github.com/segrelay/segrelay/internal/sequencer"
 )
 
@@ -26,24 +27,16 @@ const keyframeDelay = 100 * time.Microsecond
 // Multiplexed audio begins with the frame that contains start, and so before the keyframe. If its first frame does not
 // continue the previous writer's audio, Media Source Extensions drop the video from there up to the next keyframe.
 func (r *run) joinParts(parts []*sequencer.Media, start time.Duration) (result sequencer.JoinedPart, err error) {
-	var section fmp4.Init
-	if err := section.Unmarshal(bytes.NewReader(parts[0].Init.Data)); err != nil {
-		return result, fmt.Errorf("join parts: parse the initialization section: %w", err)
-	}
-	var fragments fmp4.Parts
-	for _, current := range parts {
-		var parsed fmp4.Parts
-		if err := parsed.Unmarshal(current.Body); err != nil {
-			return result, fmt.Errorf("join parts: parse %s: %w", current.Label, err)
-		}
-		fragments = append(fragments, parsed...)
+	section, fragments, err := parseParts(parts)
+	if err != nil {
+		return result, fmt.Errorf("join parts: %w", err)
 	}
 	result.Delay = r.measureAudioDelay(section, fragments, start)
 	start += result.Delay
-	joined := fmp4.Part{SequenceNumber: fragments[len(fragments)-1].SequenceNumber}
+	var tracks []*fmp4.PartTrack
 	for index, declared := range section.Tracks {
 		countTicks := func(mediaTime time.Duration) int64 {
-			return convertToTicks(r.timestampOrigin+mediaTime, int64(declared.TimeScale))
+			return mediatime.ConvertToTicks(r.timestampOrigin+mediaTime, int64(declared.TimeScale))
 		}
 		merged := mergeTrack(fragments, declared.ID)
 		if index > 0 {
@@ -60,7 +53,35 @@ func (r *run) joinParts(parts []*sequencer.Media, start time.Duration) (result s
 		case declared.Codec.IsVideo():
 			compressSamples(merged, countTicks(start+keyframeDelay), countTicks(start+prerollDuration))
 		}
-		if _, isAAC := declared.Codec.(*codecs.MPEG4Audio); isAAC && len(merged.Samples) > 0 {
+		tracks = append(tracks, merged)
+	}
+	result.Body, err = marshalJoinedPart(section, fragments[len(fragments)-1].SequenceNumber, tracks)
+	return result, err
+}
+
+// parseParts returns the initialization section and the fragments of parts, of which there is at least one.
+func parseParts(parts []*sequencer.Media) (section fmp4.Init, fragments fmp4.Parts, err error) {
+	if parts[0].Init == nil {
+		return section, nil, fmt.Errorf("%s has no samples", parts[0].Label)
+	}
+	if err := section.Unmarshal(bytes.NewReader(parts[0].Init.Data)); err != nil {
+		return section, nil, fmt.Errorf("parse the initialization section: %w", err)
+	}
+	for _, current := range parts {
+		var parsed fmp4.Parts
+		if err := parsed.Unmarshal(current.Body); err != nil {
+			return section, nil, fmt.Errorf("parse %s: %w", current.Label, err)
+		}
+		fragments = append(fragments, parsed...)
+	}
+	return section, fragments, nil
+}
+
+// marshalJoinedPart returns the fragment with tracks, which has one element for each track of section.
+func marshalJoinedPart(section fmp4.Init, sequenceNumber uint32, tracks []*fmp4.PartTrack) ([]byte, error) {
+	joined := fmp4.Part{SequenceNumber: sequenceNumber}
+	for index, merged := range tracks {
+		if _, isAAC := section.Tracks[index].Codec.(*codecs.MPEG4Audio); isAAC && len(merged.Samples) > 0 {
 			switch section.Tracks[0].Codec.(type) {
 			case *codecs.H264:
 				avoidSEIHeader(CodecH264, merged.Samples)
@@ -73,9 +94,8 @@ func (r *run) joinParts(parts []*sequencer.Media, start time.Duration) (result s
 		}
 	}
 	var buffer seekablebuffer.Buffer
-	err = joined.Marshal(&buffer)
-	result.Body = buffer.Bytes()
-	return result, err
+	err := joined.Marshal(&buffer)
+	return buffer.Bytes(), err
 }
 
 // mergeTrack returns the samples of the track trackID in all fragments. The sample before a hole lasts until its end.
@@ -111,8 +131,8 @@ func dropSamples(merged *fmp4.PartTrack, start int64) {
 func (r *run) measureAudioDelay(section fmp4.Init, fragments fmp4.Parts, start time.Duration) time.Duration {
 	for _, declared := range section.Tracks[1:] {
 		if audio, timescale := mergeTrack(fragments, declared.ID), int64(declared.TimeScale); len(audio.Samples) > 0 {
-			delay := ConvertToDuration(int64(audio.BaseTime), timescale) - r.timestampOrigin - start
-			if delay > 0 && delay <= ConvertToDuration(int64(audio.Samples[0].Duration), timescale) {
+			delay := mediatime.ConvertToDuration(int64(audio.BaseTime), timescale) - r.timestampOrigin - start
+			if delay > 0 && delay <= mediatime.ConvertToDuration(int64(audio.Samples[0].Duration), timescale) {
 				return delay
 			}
 		}

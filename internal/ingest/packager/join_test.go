@@ -9,8 +9,8 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 	"pgregory.net/rapid"
 
-	"github.com/segrelay/segrelay/internal/ingest/packager"
 	"github.com/segrelay/segrelay/internal/ingest/packager/packagertest"
+	"github.com/segrelay/segrelay/internal/mediatime"
 	"github.com/segrelay/segrelay/internal/sequencer"
 	"github.com/segrelay/segrelay/internal/testutil"
 )
@@ -120,7 +120,7 @@ func TestAudioOfAClosedConnectionLastsAsLongAsItsVideo(t *testing.T) {
 						for _, sample := range track.Samples {
 							endTicks += int64(sample.Duration)
 						}
-						ends[track.ID-1] = packager.ConvertToDuration(endTicks, []int64{90000, sampleRate}[track.ID-1])
+						ends[track.ID-1] = mediatime.ConvertToDuration(endTicks, []int64{90000, sampleRate}[track.ID-1])
 					}
 				}
 			}

@@ -6,6 +6,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
 
+	"github.com/segrelay/segrelay/internal/mediatime"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -36,14 +37,14 @@ func marshalFragment(sequenceNumber uint32, start, timestampOrigin time.Duration
 			continue
 		}
 		timescale := current.format.timescale
-		output := &fmp4.PartTrack{ID: trackIndex + 1, BaseTime: uint64(convertToTicks(timestampOrigin+current.samples[0].dts, timescale))}
+		output := &fmp4.PartTrack{ID: trackIndex + 1, BaseTime: uint64(mediatime.ConvertToTicks(timestampOrigin+current.samples[0].dts, timescale))}
 		for index, next := range current.samples {
-			dts, end := convertToTicks(next.dts, timescale), next.getEnd()
+			dts, end := mediatime.ConvertToTicks(next.dts, timescale), next.getEnd()
 			if index+1 < len(current.samples) {
 				end = current.samples[index+1].dts
 			}
 			output.Samples = append(output.Samples, &fmp4.Sample{
-				Duration: uint32(convertToTicks(end, timescale) - dts), PTSOffset: int32(convertToTicks(next.pts, timescale) - dts),
+				Duration: uint32(mediatime.ConvertToTicks(end, timescale) - dts), PTSOffset: int32(mediatime.ConvertToTicks(next.pts, timescale) - dts),
 				IsNonSyncSample: !next.isKeyframe, Payload: next.payload,
 			})
 		}
@@ -53,7 +54,7 @@ func marshalFragment(sequenceNumber uint32, start, timestampOrigin time.Duration
 		fragment.Tracks = append(fragment.Tracks, output)
 	}
 	if len(fragment.Tracks) == 0 { // The part lies within one long frame. Media Source Extensions require a traf box.
-		fragment.Tracks = []*fmp4.PartTrack{{ID: 1, BaseTime: uint64(convertToTicks(timestampOrigin+start, tracks[0].format.timescale))}}
+		fragment.Tracks = []*fmp4.PartTrack{{ID: 1, BaseTime: uint64(mediatime.ConvertToTicks(timestampOrigin+start, tracks[0].format.timescale))}}
 	}
 	var buffer seekablebuffer.Buffer
 	err := fragment.Marshal(&buffer)

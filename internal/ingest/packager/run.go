@@ -43,7 +43,7 @@ func newRun(output *sequencer.Run, sources []*Source, partDuration time.Duration
 		output: output, timestampOrigin: time.Duration(max(now.Unix(), 0)) * time.Second, partDuration: partDuration, boundaries: []time.Duration{firstKeyframeTime},
 	}
 	created.measureSegmentDuration(sources)
-	output.JoinParts = created.joinParts
+	output.JoinParts, output.SpliceParts = created.joinParts, spliceParts
 	return created
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/ingest/packager"
 	"github.com/segrelay/segrelay/internal/ingest/packager/packagertest"
+	"github.com/segrelay/segrelay/internal/mediatime"
 	"github.com/segrelay/segrelay/internal/sequencer"
 	"github.com/segrelay/segrelay/internal/testutil"
 )
@@ -169,7 +170,7 @@ func writeTrackEvents(recorder *packagertest.Recorder, events []byte) {
 		frame := packager.Frame{Track: packager.Track{ID: index % 2, Codec: packager.CodecH264}, FollowsLoss: flags%16 == 1}
 		frameDuration := 40 * time.Millisecond
 		if index%4 >= 2 {
-			frame.Codec, frame.Config, frameDuration = packager.CodecAAC, []byte{0x11, 0x90 - 8*(flags/16%2)}, packager.ConvertToDuration(1024, sampleRate)
+			frame.Codec, frame.Config, frameDuration = packager.CodecAAC, []byte{0x11, 0x90 - 8*(flags/16%2)}, mediatime.ConvertToDuration(1024, sampleRate)
 		}
 		if flags%16 == 2 {
 			sources[index/4].SetTracks([]packager.Track{frame.Track}, now)

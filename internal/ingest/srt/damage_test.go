@@ -11,6 +11,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/ingest/packager"
 	"github.com/segrelay/segrelay/internal/ingest/packager/packagertest"
+	"github.com/segrelay/segrelay/internal/mediatime"
 	"github.com/segrelay/segrelay/internal/testutil"
 
 	gosrt "github.com/datarhei/gosrt"
@@ -96,7 +97,7 @@ func TestPTSAppliesToTheFirstAudioFrameThatStartsInItsPacket(t *testing.T) {
 		header := []byte{0, 0, 1, 0xc0, 0, byte(8 + len(payload)), 0x80, 0x80, 5, 0x21, 0, byte(4*index + 1), 0, 1}
 		testutil.Must(t, audio.readPayload(true, append(header, payload...)))
 	}
-	if expected := packager.ConvertToDuration(1<<16, timescale); len(sink.Frames) != 2 || sink.Frames[0].PTS != 0 || sink.Frames[1].PTS != expected {
+	if expected := mediatime.ConvertToDuration(1<<16, timescale); len(sink.Frames) != 2 || sink.Frames[0].PTS != 0 || sink.Frames[1].PTS != expected {
 		t.Errorf("expected frames at 0s and %s, got %+v", expected, sink.Frames)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/ingest/packager"
+	"github.com/segrelay/segrelay/internal/mediatime"
 )
 
 // Constants of ISO 13818-1.
@@ -111,7 +112,7 @@ func hasStuffing(length, flags byte) bool {
 func (d *demuxer) readTimestamp(field []byte) time.Duration {
 	ticks := int64(field[0]>>1&7)<<30 | int64(binary.BigEndian.Uint16(field[1:])>>1)<<15 | int64(binary.BigEndian.Uint16(field[3:])>>1)
 	d.ticks = d.unwrapTicks(ticks)
-	return packager.ConvertToDuration(d.ticks, timescale)
+	return mediatime.ConvertToDuration(d.ticks, timescale)
 }
 
 func (d *demuxer) unwrapTicks(ticks int64) int64 {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/ingest/packager"
+	"github.com/segrelay/segrelay/internal/mediatime"
 )
 
 const (
@@ -192,7 +193,7 @@ func (s *elementaryStream) emitADTSFrames() error {
 			return nil
 		}
 		s.frame.Config = []byte{objectType<<3 | rateIndex>>1, rateIndex<<7 | channels<<3}
-		if err := s.emitAudioFrame(headerSize, size, packager.ConvertToDuration(aacFrameTicks, adtsSampleRates[rateIndex])); err != nil {
+		if err := s.emitAudioFrame(headerSize, size, mediatime.ConvertToDuration(aacFrameTicks, adtsSampleRates[rateIndex])); err != nil {
 			return err
 		}
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/ingest/packager"
 	"github.com/segrelay/segrelay/internal/ingest/scte35"
+	"github.com/segrelay/segrelay/internal/mediatime"
 )
 
 const (
@@ -106,7 +107,7 @@ func (d *demuxer) readSection(pid uint16, section []byte) error {
 		if err != nil {
 			return d.sink.SkipTrack("SCTE-35 on "+formatStreamName(pid), err.Error())
 		}
-		d.sink.WriteCue(packager.Cue{Message: message, PTS: packager.ConvertToDuration(d.unwrapTicks(message.Ticks), timescale)})
+		d.sink.WriteCue(packager.Cue{Message: message, PTS: mediatime.ConvertToDuration(d.unwrapTicks(message.Ticks), timescale)})
 		return nil
 	}
 	body, owner := section[sectionHeaderSize:len(section)-checksumSize], d.programs[binary.BigEndian.Uint16(section[3:])]

@@ -55,8 +55,9 @@ func (w *Writer) closeAbandonedSegments(candidates []abandonedSegment, now time.
 		}
 	}
 	lastPartNames, signatures := map[string]string{}, map[string]string{}
+	w.closedMSNs = map[string]uint64{}
 	for name, chosen := range replication.IterateSorted(longest) {
-		if len(chosen.parts) == 0 {
+		if w.closedMSNs[name] = chosen.record.MSN; len(chosen.parts) == 0 {
 			lastPartNames[name] = chosen.record.FormatPartName(len(chosen.record.Parts) - 1)
 			closed := chosen.record
 			closed.Epoch = w.epoch

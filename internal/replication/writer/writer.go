@@ -35,6 +35,8 @@ type Grant struct {
 	Epoch segment.Epoch
 	// Heads holds the newest record of each rendition, from the origins or the spool.
 	Heads map[string]segment.Record
+	// ClosedMSNs holds, by rendition, the open segments of earlier epochs that this one has closed. The map is never modified.
+	ClosedMSNs map[string]uint64
 	// Arrivals is replication.ClaimResponse.Arrivals. The map is never modified.
 	Arrivals map[string][]replication.Arrival
 	// SpooledSources holds, oldest first, the sources of each rendition's spooled segments at the time of the grant.
@@ -62,6 +64,14 @@ func (g Grant) ConvertTime(epoch segment.Epoch, writerTime time.Time) time.Time 
 		return writerTime.Add(ownOffset - writerOffset)
 	}
 	return writerTime
+}
+
+// GetStoredEpoch returns the epoch with which the nodes hold head, the element of g.Heads for rendition.
+func (g Grant) GetStoredEpoch(rendition string, head *segment.Record) segment.Epoch {
+	if msn, isClosed := g.ClosedMSNs[rendition]; isClosed && msn == head.MSN {
+		return g.Epoch
+	}
+	return head.Epoch
 }
 
 // GetMinimumMSN returns the lowest MSN that the next media record of rendition may have.
@@ -106,6 +116,8 @@ type Writer struct {
 	heads     map[string]segment.Record
 	// grantedHeads holds the origins' heads at the time of the grant.
 	grantedHeads map[string]segment.Record
+	// closedMSNs is Grant.ClosedMSNs.
+	closedMSNs map[string]uint64
 	// arrivals is Grant.Arrivals.
 	arrivals map[string][]replication.Arrival
 	// spooledSources is Grant.SpooledSources.
@@ -210,6 +222,7 @@ func (w *Writer) GetGrant() (Grant, bool) {
 	return Grant{
 		Epoch:                        w.epoch,
 		Heads:                        maps.Clone(w.heads),
+		ClosedMSNs:                   w.closedMSNs,
 		Arrivals:                     w.arrivals,
 		SpooledSources:               w.spooledSources,
 		MinimumMSNs:                  w.minimums.MSNs,

@@ -9,7 +9,7 @@ import (
 
 // FenceDuration covers a grant and the arrival of the new writer's first record. A fence has to expire, because that writer
 // may never deliver, and the origin that could have told the previous one may be lost with it.
-const FenceDuration = time.Second
+const FenceDuration = 3 * time.Second
 
 // Fence keeps a relay from listing anything of a replaced writer that the granting origin does not know. That writer may still
 // deliver through an origin that has not learned of Epoch. See journal/design/storage/takeover-beside-hung-nodes.md.
@@ -28,6 +28,26 @@ type End struct {
 // Compare orders ends by MSN, then by PartCount.
 func (e End) Compare(other End) int {
 	return cmp.Or(cmp.Compare(e.MSN, other.MSN), cmp.Compare(e.PartCount, other.PartCount))
+}
+
+// Exceeds reports whether f admits more than other in any rendition.
+func (f Fence) Exceeds(other Fence) bool {
+	for name, end := range f.Ends {
+		if end.Compare(other.Ends[name]) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// Refuses reports whether f excludes a segment, or the part of it with which partCount parts are held. partCount is 0 for a segment.
+func (f Fence) Refuses(record *segment.Record, partCount int) bool {
+	end := End{MSN: record.MSN}
+	if partCount > 0 {
+		end = End{record.MSN - 1, partCount}
+	}
+	known, isListed := f.Ends[record.Rendition]
+	return isListed && record.Epoch.Compare(f.Epoch) < 0 && end.Compare(known) > 0
 }
 
 type expiringFence struct {
@@ -51,12 +71,15 @@ func (s *Store) SetFence(stream string, fence Fence) {
 	}
 }
 
-// isFenced reports whether a fence refuses the media of record that ends at end. The caller holds s.mu.
-func (s *Store) isFenced(record *segment.Record, end End) bool {
-	fence, hasFence := s.fences[record.Stream]
-	known, isListed := fence.Ends[record.Rendition]
-	if !hasFence || !isListed || record.Epoch.Compare(fence.Epoch) >= 0 {
-		return false
-	}
-	return end.Compare(known) > 0 && time.Now().Before(fence.expiresAt)
+// IsFenced reports whether a fence makes Insert refuse the segment with record.
+func (s *Store) IsFenced(record *segment.Record) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.isFenced(record, 0)
+}
+
+// isFenced is Fence.Refuses for the present fence. The caller holds s.mu.
+func (s *Store) isFenced(record *segment.Record, partCount int) bool {
+	fence := s.fences[record.Stream]
+	return fence.Refuses(record, partCount) && time.Now().Before(fence.expiresAt)
 }

@@ -64,10 +64,11 @@ func (s *Store) InsertPart(part *segment.Part) bool {
 	if part.Index < len(next.open) {
 		return next.open[part.Index].Digest == part.Digest
 	}
-	if !next.open.Accepts(part) || !part.Continues(&next.head.Record) || next.head.Kind == segment.KindEnd || rendition.Get(part.MSN) != nil {
+	followsHead := part.Index > 0 || part.Continues(&next.head.Record) // A later part lacks most of its segment's record.
+	if !next.open.Accepts(part) || !followsHead || next.head.Kind == segment.KindEnd || rendition.Get(part.MSN) != nil {
 		return false
 	}
-	if s.isFenced(&part.Record, End{part.MSN - 1, part.Index + 1}) {
+	if s.isFenced(&part.Record, part.Index+1) {
 		return false
 	}
 	next.open = next.open.Append(part)

@@ -110,7 +110,7 @@ func (s *Store) Insert(inserted *segment.Segment) bool {
 	if isNewRendition {
 		rendition = newRendition(s, inserted)
 	}
-	if s.isFenced(&inserted.Record, End{MSN: inserted.MSN}) || !rendition.insert(inserted) {
+	if s.isFenced(&inserted.Record, 0) || !rendition.insert(inserted) {
 		return false
 	}
 	s.storedCount.Add(1)

@@ -22,7 +22,7 @@ var errUnprovenRecords = errors.New("the node reports newer records that no trus
 // Neighbor locates another origin or a relay.
 type Neighbor struct {
 	replica.Neighbor
-	// IntermediateTierCount is the number of tiers between the origins and the node. If there are any, only surveyTree asks it.
+	// IntermediateTierCount is the number of tiers between the origins and the node. If there are any, only surveys ask it.
 	IntermediateTierCount int
 	// Address is the host:port of the node's peer server.
 	Address string
@@ -37,6 +37,8 @@ type neighbor struct {
 	cancel context.CancelFunc
 	// needsCompleteUpdate makes the watch ask for every inventory again, which renews a failed repair.
 	needsCompleteUpdate atomic.Bool
+	// silentAt is when the node last missed a survey of the heads, or nil if it has answered one since.
+	silentAt atomic.Pointer[time.Time]
 }
 
 // SetNeighbors replaces the set of neighbors. Those with the same name and address keep their connections.

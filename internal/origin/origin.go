@@ -86,6 +86,8 @@ type Origin struct {
 	isSynced      atomic.Bool
 	isCutOff      atomic.Bool
 	rejectedCount atomic.Uint64
+	// lag is the last result of replica.Replica.CheckLag, or nil before the first.
+	lag atomic.Pointer[error]
 	// changed signals a change of an inventory or the end of a repair.
 	changed cache.Notifier
 	// streamChanged signals a change of one stream's inventory, by the hash of its name. A publisher holds
@@ -263,6 +265,7 @@ func (o *Origin) runTimers() {
 			return
 		case <-summaries.C:
 			o.observeSummaries()
+			o.update(func(now time.Time) { o.lag.Store(new(o.replica.CheckLag(now))) })
 		case <-ticker.C:
 			var streamsWithHoles []string
 			o.update(func(now time.Time) { streamsWithHoles = o.replica.Tick(now) })

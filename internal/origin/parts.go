@@ -68,7 +68,7 @@ func (o *Origin) recoverOpenSegments(ctx context.Context, stream string, holders
 		if err != nil {
 			return err
 		}
-		heads, err := conn.GetHeads(ctx, stream)
+		heads, err := conn.GetHeads(ctx, stream, nil)
 		if err == nil && !o.replica.LacksPartsOf(stream, heads) {
 			return nil
 		}

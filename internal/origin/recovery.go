@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -84,8 +85,8 @@ func (o *Origin) advanceRecovery(now time.Time) {
 
 func (o *Origin) getStage() replica.Stage { return replica.Stage(o.stage.Load()) }
 
-// CheckReady returns nil once the recovery has finished and what it copied has reached the disk. The origin
-// serves before that, but must not report ready, because an operator then stops the other origin.
+// CheckReady returns nil once the recovery has finished and what it copied has reached the disk, unless the origin
+// has fallen behind its peer since. It serves in either case, but must not report ready, because an operator then stops the other origin.
 func (o *Origin) CheckReady() error {
 	switch {
 	case o.getStage() < replica.StageCaughtUp:
@@ -93,7 +94,7 @@ func (o *Origin) CheckReady() error {
 	case !o.isSynced.Load():
 		return errors.New("writing the recovered segments to disk")
 	}
-	return nil
+	return *cmp.Or(o.lag.Load(), new(error))
 }
 
 // State implements cache.Source.

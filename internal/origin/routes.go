@@ -1,15 +1,12 @@
 package origin
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/credentials"
@@ -116,98 +113,6 @@ func (o *Origin) serveClaim(w http.ResponseWriter, r *http.Request) {
 	if stream, claim, ok := readClaim(w, r); ok {
 		writeJSON(w, o.decideClaim(r.Context(), stream, claim))
 	}
-}
-
-// decideClaim performs the steps that package replica describes at ClaimSurveyTimeout.
-func (o *Origin) decideClaim(ctx context.Context, stream string, claim replication.Claim) (response replication.ClaimResponse) {
-	claim.IsWriterUnreachable = o.checkWriterUnreachable(ctx, stream, claim)
-	o.update(func(now time.Time) {
-		claim.Deficit = claim.Deficit.AddDelay(o.clocks.measureDelay(claim.Epoch.Publisher, claim.SentAt, now))
-		response, claim = o.replica.BeginClaim(stream, claim, now), o.replica.BuildConsentRequest(stream, claim, now)
-	})
-	if response.Refusal != "" {
-		return response
-	}
-	var peerResponses []replication.ClaimResponse // guarded by o.mu
-	var hasRelayAnswered atomic.Bool
-	neighbors := o.listNeighbors(0)
-	peers := slices.DeleteFunc(slices.Clone(neighbors), func(other *neighbor) bool { return !other.IsOrigin })
-	surveyContext, endSurvey := context.WithCancel(ctx)
-	defer endSurvey()
-	waitForMinorityCheck := o.startMinorityCheck(surveyContext, stream, claim)
-	unreachable := o.surveyNeighbors(surveyContext, neighbors, replica.ClaimSurveyTimeout, func(ctx context.Context, asked *neighbor) error {
-		if !asked.IsOrigin {
-			err := o.askInventory(ctx, asked, stream)
-			if err == nil || errors.Is(err, errUnprovenRecords) {
-				hasRelayAnswered.Store(true)
-			}
-			return err
-		}
-		o.mu.Lock()
-		ctx, cancel := context.WithTimeout(ctx, o.replica.GetConsentTimeout(asked.Name, time.Now()))
-		o.mu.Unlock()
-		defer cancel()
-		var consent replication.ClaimResponse
-		if err := asked.connection.PostJSON(ctx, peerConsentPath+stream, claim, &consent); err != nil {
-			return err
-		}
-		o.update(func(now time.Time) {
-			o.replica.ObserveInventory(asked.Neighbor.Neighbor, stream, consent.Inventory, 0, now)
-			if peerResponses = append(peerResponses, consent); o.replica.AreConsentsSufficient(stream, peerResponses, len(peers)) {
-				endSurvey()
-			}
-		})
-		return nil
-	})
-	isInMinority := len(peers) > 0 && len(peerResponses) == 0 && waitForMinorityCheck()
-	if ctx.Err() != nil {
-		// The survey was cut short, so the neighbors' silence proves nothing.
-		return replication.ClaimResponse{Refusal: "the request was cancelled"}
-	}
-	hasChildren := o.options.Server.CountChildren() > 0
-	o.update(func(now time.Time) {
-		if len(neighbors) > len(peers) && len(peerResponses) == 0 && !hasRelayAnswered.Load() {
-			response = o.replica.CheckUnansweredClaim(stream, claim, hasChildren, now)
-		} else if isInMinority {
-			response = o.replica.RefuseMinorityClaim(stream, claim, now)
-		}
-		if response.Refusal == "" {
-			response = o.replica.ConcludeClaim(stream, claim, peerResponses, now)
-		}
-		if response.Refusal == "" {
-			o.replica.BeginGrant(stream)
-		}
-	})
-	if response.Refusal != "" {
-		return response
-	}
-	defer o.update(func(now time.Time) { o.replica.EndGrant(stream, claim, now) })
-	if surveyContext.Err() != nil {
-		neighbors, unreachable = peers, nil
-	}
-	holders := slices.DeleteFunc(neighbors, func(asked *neighbor) bool { return slices.Contains(unreachable, asked.Name) })
-	holders = append(holders, o.surveyTree(ctx, stream, claim, peerResponses, unreachable)...)
-	o.disk.WaitForState(statePersistenceTimeout)
-	o.waitUntil(ctx, &o.changed, replica.ClaimRepairTimeout, func() bool { return o.replica.SkipsRecords(stream) || o.replica.HasNewestRecords(stream) })
-	// Parts can be stored only after their preceding segment, so a grant that must wait for it ends here.
-	if o.update(func(now time.Time) { response = o.replica.BuildGrant(stream, claim, now) }); response.Refusal != "" {
-		return response
-	}
-	if response.Skipped == nil && !o.recoverOpenSegments(ctx, stream, holders) && ctx.Err() == nil {
-		// That origin may list a part of the next MSN.
-		o.update(func(time.Time) { o.replica.ObserveUnreachablePath(stream, claim, true) })
-	}
-	o.update(func(now time.Time) {
-		response = o.replica.BuildGrant(stream, claim, now)
-		response.OmitPartBodies(claim, len(peerResponses) == len(peers))
-		response.ClockOffsets = o.clocks.listOffsets()
-	})
-	if response.Refusal == "" {
-		o.metrics.grants.Inc()
-		o.options.Logger.Info("epoch granted", "stream", stream, "epoch", claim.Epoch, "forced", claim.IsForced,
-			"replaces_late_writer", response.LateEpoch != segment.Epoch{}, "skips_msns", response.Skipped != nil, "unreachable_neighbors", unreachable)
-	}
-	return response
 }
 
 func (o *Origin) serveConsent(w http.ResponseWriter, r *http.Request) {

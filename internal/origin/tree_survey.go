@@ -2,90 +2,96 @@ package origin
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/peer"
+	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/replication/replica"
 )
 
-// tierOverlapDelay is the time after which the next tier is asked although a tier is still awaited, so that the
-// timeouts of one hung node per tier do not add up.
-const tierOverlapDelay = 150 * time.Millisecond
-
-// tierSurvey is one tier's request for heads. getHeads starts it unless it has started, and waits for its result.
-type tierSurvey struct {
-	nodes    []*neighbor
-	getHeads func() map[string]peer.Heads
-}
-
-// surveyTree descends the tree to the first tier that covers the rest. It schedules repairs from the nodes beyond the
-// tier below that are ahead of this origin, and returns them. consents and unreachable are the results of the claim's first survey.
-func (o *Origin) surveyTree(ctx context.Context, stream string, claim replication.Claim, consents []replication.ClaimResponse, unreachable []string) (holders []*neighbor) {
-	neighbors := o.listNeighbors(0)
-	tier := slices.DeleteFunc(slices.Clone(neighbors), func(other *neighbor) bool { return other.IsOrigin })
+// surveyTree descends the tree to the first tier that covers the rest. It schedules repairs from the nodes that are ahead of this origin,
+// and returns them. isFenced is true if that tier refuses whatever the previous writer may yet deliver through another origin.
+func (o *Origin) surveyTree(ctx context.Context, stream string, claim replication.Claim, first consultation) (holders []*neighbor, isFenced bool) {
 	var needsSurvey bool
-	peerCount := len(neighbors) - len(tier)
+	var fence *cache.Fence
 	o.update(func(time.Time) {
-		needsSurvey = !o.replica.SkipsRecords(stream) && o.replica.NeedsTreeSurvey(stream, consents, peerCount)
+		needsSurvey = !o.replica.SkipsRecords(stream) && o.replica.NeedsTreeSurvey(stream, first.consents, first.peerCount)
+		if !first.hasAllConsents() {
+			fence = o.replica.BuildFence(stream, claim.Epoch)
+		}
 	})
 	if !needsSurvey {
-		return nil
+		return nil, false
 	}
-	isComplete := !slices.ContainsFunc(tier, func(other *neighbor) bool { return slices.Contains(unreachable, other.Name) })
-	hasAnswer := slices.ContainsFunc(tier, func(other *neighbor) bool { return !slices.Contains(unreachable, other.Name) })
-	var answerCount int
-	// The first survey has the inventories of the tier below, so only its uptimes matter, and only if all its nodes answered.
-	switch {
-	case len(o.listNeighbors(1)) == 0:
-	case isComplete:
-		holders, answerCount, isComplete = o.surveyTiers(ctx, stream, 0)
-	default:
-		holders, answerCount, isComplete = o.surveyTiers(ctx, stream, 1)
+	if fence != nil {
+		go o.raiseFence(stream, *fence)
+	}
+	hasAnswer, isComplete := first.hasRelayAnswered, true
+	for nextIndex := 0; len(o.listRelays(nextIndex)) > 0; {
+		tiers := o.surveyHeads(ctx, stream, fence, func(tiers []replica.TierHeads) (isEnough bool) {
+			o.update(func(now time.Time) {
+				isEnough = o.replica.HasCoveringTier(stream, tiers[min(nextIndex, len(tiers)):], now)
+			})
+			return isEnough
+		})
+		// A covering tier whose holder fails covers nothing, and the tiers below it have then not been awaited.
+		for isCovering := false; !isCovering && nextIndex < len(tiers); nextIndex++ {
+			var tierHolders []*neighbor
+			tierHolders, isCovering, isComplete = o.copyFromTier(ctx, stream, nextIndex, tiers[nextIndex])
+			holders, hasAnswer = append(holders, tierHolders...), hasAnswer || len(tiers[nextIndex].Answers) > 0
+			if isCovering && isComplete {
+				return holders, fence != nil
+			}
+		}
 	}
 	// An origin that no relay answers is cut off itself. Its skip would make all viewers repeat the time until it returns.
-	if !isComplete && (hasAnswer || answerCount > 0) {
-		o.update(func(time.Time) { o.replica.ObserveUnreachablePath(stream, claim, len(consents) == peerCount) })
+	if !isComplete && hasAnswer {
+		o.update(func(time.Time) { o.replica.ObserveUnreachablePath(stream, claim, first.hasAllConsents()) })
 	}
-	return holders
+	return holders, false
 }
 
-// surveyTiers implements surveyTree from the Neighbor.IntermediateTierCount firstTierCount on. isComplete is true if every
-// node of the last tier that it asked has answered.
-func (o *Origin) surveyTiers(ctx context.Context, stream string, firstTierCount int) (holders []*neighbor, answerCount int, isComplete bool) {
-	ctx, cancel := context.WithCancel(ctx)
+// copyFromTier schedules repairs from the holders among tier, whose Neighbor.IntermediateTierCount is tierIndex. isComplete is true
+// if all its nodes have answered, and all holders have proven their records.
+func (o *Origin) copyFromTier(ctx context.Context, stream string, tierIndex int, tier replica.TierHeads) (holders []*neighbor, isCovering, isComplete bool) {
+	var names []string
+	o.update(func(now time.Time) {
+		names, isCovering = o.replica.EvaluateTier(stream, tier.Answers, tier.NodeCount, now)
+	})
+	nodes := o.listRelays(tierIndex)
+	if index := slices.IndexFunc(nodes, func(asked *neighbor) bool { _, hasAnswered := tier.Answers[asked.Name]; return !hasAnswered }); index >= 0 {
+		o.options.Logger.Warn("nodes did not answer before a grant", "stream", stream,
+			"node_count", tier.NodeCount-len(tier.Answers), "tier_size", tier.NodeCount, "example", nodes[index].Name)
+	}
+	holders = slices.DeleteFunc(nodes, func(other *neighbor) bool { return !slices.Contains(names, other.Name) })
+	failedHolders := o.surveyNeighbors(ctx, holders, replica.ClaimSurveyTimeout, func(ctx context.Context, asked *neighbor) error {
+		return o.askInventory(ctx, asked, stream)
+	})
+	return holders, isCovering, len(tier.Answers) == tier.NodeCount && len(failedHolders) == 0
+}
+
+// raiseFence sends the relays a higher fence whenever this origin gets more of the previous writer's media, until sent would expire.
+func (o *Origin) raiseFence(stream string, sent cache.Fence) {
+	ctx, cancel := context.WithTimeout(o.ctx, cache.FenceDuration)
 	defer cancel()
-	var surveys []tierSurvey
-	for nodes := o.listRelays(firstTierCount); len(nodes) > 0; nodes = o.listRelays(firstTierCount + len(surveys)) {
-		getHeads := sync.OnceValue(func() map[string]peer.Heads { return o.askHeads(ctx, stream, nodes).Answers })
-		defer time.AfterFunc(time.Duration(len(surveys))*tierOverlapDelay, func() { getHeads() }).Stop()
-		surveys = append(surveys, tierSurvey{nodes, getHeads})
-	}
-	for _, survey := range surveys {
-		var names []string
-		answers, isCovering := survey.getHeads(), false
-		answerCount += len(answers)
-		o.update(func(now time.Time) {
-			names, isCovering = o.replica.EvaluateTier(stream, answers, len(survey.nodes), now)
-		})
-		if index := slices.IndexFunc(survey.nodes, func(asked *neighbor) bool { _, hasAnswered := answers[asked.Name]; return !hasAnswered }); index >= 0 {
-			o.options.Logger.Warn("nodes did not answer before a grant", "stream", stream,
-				"node_count", len(survey.nodes)-len(answers), "tier_size", len(survey.nodes), "example", survey.nodes[index].Name)
+	ticker := time.NewTicker(replication.TickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
 		}
-		tierHolders := slices.DeleteFunc(survey.nodes, func(other *neighbor) bool { return !slices.Contains(names, other.Name) })
-		failedHolders := o.surveyNeighbors(ctx, tierHolders, replica.ClaimSurveyTimeout, func(ctx context.Context, asked *neighbor) error {
-			return o.askInventory(ctx, asked, stream)
-		})
-		holders = append(holders, slices.DeleteFunc(tierHolders, func(holder *neighbor) bool { return holder.IntermediateTierCount == 0 })...)
-		if isComplete = len(answers) == len(survey.nodes) && len(failedHolders) == 0; isCovering && isComplete {
-			break
+		o.mu.Lock()
+		current := o.replica.BuildFence(stream, sent.Epoch)
+		o.mu.Unlock()
+		if current != nil && current.Exceeds(sent) {
+			sent = *current
+			go o.surveyHeads(o.ctx, stream, current, func([]replica.TierHeads) bool { return false })
 		}
 	}
-	return holders, answerCount, isComplete
 }
 
 // listRelays is listNeighbors without the other origins.
@@ -93,35 +99,20 @@ func (o *Origin) listRelays(intermediateTierCount int) []*neighbor {
 	return slices.DeleteFunc(o.listNeighbors(intermediateTierCount), func(other *neighbor) bool { return other.IsOrigin })
 }
 
-// askHeads returns the heads of the nodes of tier that answer in time.
-func (o *Origin) askHeads(ctx context.Context, stream string, tier []*neighbor) replica.TierHeads {
-	result := replica.TierHeads{Answers: map[string]peer.Heads{}} // guarded by o.mu
-	o.surveyNeighbors(ctx, tier, replica.GetTierTimeout(len(tier)), func(ctx context.Context, asked *neighbor) error {
-		var heads peer.Heads
-		conn, err := asked.connection.Connect(ctx)
-		if err == nil {
-			heads, err = conn.GetHeads(ctx, stream)
-		}
-		o.mu.Lock()
-		defer o.mu.Unlock()
-		if err == nil {
-			result.Answers[asked.Name] = heads
-		} else if !errors.Is(err, syscall.ECONNREFUSED) {
-			result.UnreachableCount++
-		}
-		return err
-	})
-	return result
-}
-
 // newHeadsSurvey returns a function that asks the relays with a Neighbor.IntermediateTierCount once. It is not safe for concurrent use.
-func (o *Origin) newHeadsSurvey(ctx context.Context, stream string) func(tierCount int) replica.TierHeads {
-	tiers := map[int]replica.TierHeads{}
-	return func(tierCount int) replica.TierHeads {
-		if _, isAsked := tiers[tierCount]; !isAsked {
-			tiers[tierCount] = o.askHeads(ctx, stream, o.listRelays(tierCount))
+func (o *Origin) newHeadsSurvey(ctx context.Context, stream string) func(tierIndex int) replica.TierHeads {
+	var tiers []replica.TierHeads
+	return func(tierIndex int) replica.TierHeads {
+		isSettled := func(tiers []replica.TierHeads) bool {
+			return tierIndex < len(tiers) && tiers[tierIndex].AwaitedCount == 0
 		}
-		return tiers[tierCount]
+		if !isSettled(tiers) && len(o.listRelays(tierIndex)) > 0 {
+			tiers = o.surveyHeads(ctx, stream, nil, isSettled)
+		}
+		if tierIndex >= len(tiers) {
+			return replica.TierHeads{}
+		}
+		return tiers[tierIndex]
 	}
 }
 

@@ -4,9 +4,11 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/credentials"
 )
 
 // Heads tells an origin how far a node holds one stream.
@@ -19,13 +21,30 @@ type Heads struct {
 	Renditions map[string]Range `json:"renditions,omitempty"`
 }
 
-// GetHeads returns the node's Heads of stream.
-func (c *Conn) GetHeads(ctx context.Context, stream string) (heads Heads, err error) {
-	err = c.GetJSON(ctx, "/v1/heads/"+stream, &heads)
+// GetHeads returns the node's Heads of stream. The node first sets fence, unless that is nil or the node is of an earlier release.
+func (c *Conn) GetHeads(ctx context.Context, stream string, fence *cache.Fence) (heads Heads, err error) {
+	path := "/v1/heads/" + stream
+	if fence != nil {
+		encoded, _ := json.Marshal(fence) // Its types cannot fail.
+		path += "?fence=" + url.QueryEscape(string(encoded))
+	}
+	err = c.GetJSON(ctx, path, &heads)
 	return heads, err
 }
 
 func (s *Server) serveHeads(w http.ResponseWriter, r *http.Request) {
+	if encoded := r.URL.Query().Get("fence"); encoded != "" {
+		if caller, _ := credentials.IdentifyPeer(r.TLS); caller.Role != credentials.RoleOrigin { // Handle has checked the certificate.
+			http.Error(w, "a fence requires an origin's certificate", http.StatusForbidden)
+			return
+		}
+		var fence cache.Fence
+		if err := json.Unmarshal([]byte(encoded), &fence); err != nil {
+			http.Error(w, "decode fence: "+err.Error(), http.StatusBadRequest)
+			return
+		}
+		s.store.SetFence(r.PathValue("stream"), fence)
+	}
 	w.Header().Set("Content-Type", "application/json")
 	stream := s.store.Stream(r.PathValue("stream"))
 	_ = json.NewEncoder(w).Encode(Heads{Uptime: time.Since(s.startedAt), HeldDuration: getHeldDuration(stream), Renditions: DescribeStream(stream)})

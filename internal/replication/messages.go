@@ -218,6 +218,8 @@ type ClaimResponse struct {
 	Skipped *Position `json:"skipped,omitempty"`
 	// IsWriterUnreachable is that of the Claim, and is also true if neither origin has the records. Skipped then applies even if the publisher reaches the other origin.
 	IsWriterUnreachable bool `json:"writer_unreachable,omitempty"`
+	// IsTreeFenced is true in a grant after which no relay lists more of the previous writer, whatever another origin receives.
+	IsTreeFenced bool `json:"tree_fenced,omitempty"`
 	// HasSeenLiveWriter is true if the origin has run since a writer was live, and so holds everything that it has relayed
 	// of the newest records. Only a consent has it.
 	HasSeenLiveWriter bool `json:"seen_live_writer,omitempty"`

@@ -218,7 +218,9 @@ func (u *Upstream) insert(fetched *segment.Segment, purpose purpose) error {
 			return fmt.Errorf("%w: %s, head has %s", errSuperseded, fetched.Epoch, epoch)
 		}
 	}
-	store.Insert(fetched)
+	if !store.Insert(fetched) && store.IsFenced(&fetched.Record) {
+		return fmt.Errorf("%w: an origin has fenced %s", errSuperseded, fetched.Epoch)
+	}
 	if cachedRendition != nil && purpose == purposeStart && cachedRendition.SkipTo(fetched.MSN) {
 		u.options.Logger.Warn("skipped unavailable or outdated segments", "stream", fetched.Stream, "rendition", fetched.Rendition, "to_msn", fetched.MSN)
 	}

@@ -1,13 +1,10 @@
 package durability
 
 import (
-	"errors"
-	"regexp"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/testutil"
@@ -21,35 +18,6 @@ func TestStandbyReplacesAWriterWhoseLinkIsSlow(t *testing.T) {
 	t.Run("healthy origins", func(t *testing.T) { checkSlowLinkTakeover(t, nil) })
 	for name, injectFault := range originFaults {
 		t.Run(name, func(t *testing.T) { checkSlowLinkTakeover(t, injectFault) })
-	}
-}
-
-var skippingGrantPattern = regexp.MustCompile(`epoch granted.* epoch=(\S+) .* skips_msns=true`)
-
-// requireGrantedSkip requires that origin-1 has granted an epoch that skips MSNs, and that no playlist in after starts
-// further above the last MSN of previousWriter than such epochs skip.
-func (b *broadcast) requireGrantedSkip(previousWriter *localcluster.Publisher, after map[string]Playlist) {
-	b.t.Helper()
-	epochs := map[string]bool{}
-	testutil.WaitUntil(b.t, waitTimeout, func() error {
-		for _, match := range skippingGrantPattern.FindAllStringSubmatch(b.origin1.ReadLog(), -1) {
-			epochs[match[1]] = true
-		}
-		if len(epochs) == 0 {
-			return errors.New("the playlists skip MSNs, but the log of origin-1 has no grant with skips_msns=true")
-		}
-		return nil
-	})
-	status, err := FetchStatus(b.t.Context(), previousWriter.URL, streamName)
-	testutil.Must(b.t, err)
-	var sealedMSN uint64
-	for _, rendition := range status.Renditions {
-		sealedMSN = max(sealedMSN, getMSNOrZero(rendition.SealedMSN))
-	}
-	for name, playlist := range after {
-		if maxMSN := sealedMSN + uint64(len(epochs))*(WindowLength+cache.MinListedSegments+1); playlist.FirstMSN > maxMSN {
-			b.t.Errorf("%s starts at MSN %d, expected at most %d after the previous writer's MSN %d", name, playlist.FirstMSN, maxMSN, sealedMSN)
-		}
 	}
 }
 
@@ -77,15 +45,7 @@ func checkSlowLinkTakeover(t *testing.T, injectFault func(*localcluster.Process)
 		testutil.Must(t, injectFault(b.origin2.Process))
 	}
 	slowedAt := time.Now()
-	if injectFault == nil {
-		b.waitForDiscontinuities(before, 1)
-	} else {
-		after := b.waitForUnchangedEntries(before, 1)
-		testutil.ExpectIntermittentFailure(t, "N282", findSkip(before, after), func() error {
-			b.requireGrantedSkip(slow, after)
-			return nil
-		})
-	}
+	b.waitForDiscontinuities(before, 1)
 	t.Logf("the standby's first segment was listed %v after the link became slow", time.Since(slowedAt).Round(time.Millisecond))
 	b.waitForRole(slow, "standby")
 	b.publisher = standby

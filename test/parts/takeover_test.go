@@ -36,7 +36,18 @@ func TestNoViewerStallsAtATakeover(t *testing.T) {
 	}
 }
 
-func checkTakeover(t *testing.T, pausedNodeName string, renditionCount int, injectFault takeoverFault) {
+func TestNoViewerStallsWhenTheWriterHangsWithAnOrigin(t *testing.T) {
+	for _, origin := range []string{"origin-1", "origin-2"} {
+		t.Run(origin, func(t *testing.T) {
+			checkTakeover(t, "", 4, func(t *testing.T, active *localcluster.Publisher, _ *loadencoder.Encoder) {
+				testutil.Must(t, active.Pause())
+			}, origin)
+		})
+	}
+}
+
+// checkTakeover pauses the node pausedNodeName, unless that is empty, before the standby starts, and hungNodeNames with injectFault.
+func checkTakeover(t *testing.T, pausedNodeName string, renditionCount int, injectFault takeoverFault, hungNodeNames ...string) {
 	t.Parallel()
 	testCluster := cluster.Start(t, localcluster.Options{Sizes: config.TierSizes{Origins: 2, Shields: 2, Edges: 2}, Configure: func(settings *config.Cluster) {
 		settings.Streams = []config.Stream{{Name: streamName, Prewarm: true}}
@@ -51,8 +62,10 @@ func checkTakeover(t *testing.T, pausedNodeName string, renditionCount int, inje
 	publisher, active := startPair()
 	// The second pair must not win the first claim.
 	cluster.WaitForMetric(t, timeout, testCluster.GetNode("origin-1"), "segrelay_origin_uploads_total", func(count float64) bool { return count > 0 })
-	testutil.Must(t, testCluster.GetNode(pausedNodeName).Pause()) // A claim must not wait for it.
-	time.Sleep(rand.N(time.Second))                               // The keyframes of the two encoders are not aligned.
+	if pausedNodeName != "" {
+		testutil.Must(t, testCluster.GetNode(pausedNodeName).Pause()) // A claim must not wait for it.
+	}
+	time.Sleep(rand.N(time.Second)) // The keyframes of the two encoders are not aligned.
 	startPair()
 	time.Sleep(3 * time.Second) // The standby's parts have shown their interval, and the viewers start among parts.
 	load := loadtest.StartPlaying(t, timeout, loadviewer.Options{
@@ -60,6 +73,9 @@ func checkTakeover(t *testing.T, pausedNodeName string, renditionCount int, inje
 	})
 	time.Sleep(time.Second + rand.N(time.Second))
 	injectFault(t, publisher, active)
+	for _, name := range hungNodeNames {
+		testutil.Must(t, testCluster.GetNode(name).Pause())
+	}
 	time.Sleep(4 * time.Second) // longer than any viewer's buffer
 	report := load.Stop()
 	var stalledDuration time.Duration

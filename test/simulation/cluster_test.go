@@ -19,6 +19,8 @@ const (
 
 // cluster is one run.
 type cluster struct {
+	// lostShieldCount is the number of further shields in the cluster file that never answer. No survey then covers the tree.
+	lostShieldCount int
 	*world
 	checks
 	partChecks
@@ -36,8 +38,6 @@ type cluster struct {
 	regionalHosts []*host
 	edges         map[*host]*edge
 	publishers    map[*host]*publisherProcess
-	// configuredNodeCounts holds, by a tier's first host, the size that determines the tier's survey timeout.
-	configuredNodeCounts map[*host]int
 	// encoderPauseCounts holds the number of faults in force that silence each publisher's encoder.
 	encoderPauseCounts map[*host]int
 	encoderDefects     map[*host]encoderDefect

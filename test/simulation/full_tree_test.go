@@ -23,7 +23,7 @@ func selectFullTree(seed uint64) scenario {
 	}}
 }
 
-// addFullTree adds 60 regionals and 900 edges, and gives the shields the timeout of 12. One regional and one edge below
+// addFullTree adds 60 regionals and 900 edges. One regional and one edge below
 // each shield hold what it holds. The others have no viewers, and only answer the origins.
 func (c *cluster) addFullTree() {
 	c.addEdges()
@@ -42,5 +42,4 @@ func (c *cluster) addFullTree() {
 	for len(c.edgeHosts) < 900 {
 		addNode(&c.edgeHosts, "edge", idle)
 	}
-	c.configuredNodeCounts = map[*host]int{c.shieldHosts[0]: 12, c.regionalHosts[0]: len(c.regionalHosts), c.edgeHosts[0]: len(c.edgeHosts)}
 }

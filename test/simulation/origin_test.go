@@ -322,7 +322,7 @@ func (o *originProcess) serveClaim(claim replication.Claim, reply func(*replicat
 		o.decideClaim(claim, reply)
 		return
 	}
-	o.askHeads(o.cluster.shieldHosts, func(answers map[string]peer.Heads) {
+	o.askHeads(o.cluster.shieldHosts, nil, func(answers map[string]peer.Heads) {
 		claim.IsWriterUnreachable, _ = o.replica.IsWriterUnreachable(streamName, claim, answers, o.now())
 		o.decideClaim(claim, reply)
 	})
@@ -342,8 +342,8 @@ func (o *originProcess) decideClaim(claim replication.Claim, reply func(*replica
 	}
 	claim = o.replica.BuildConsentRequest(streamName, claim, o.now())
 	var peerResponses []replication.ClaimResponse
-	var isSufficient bool
-	var conclude func()
+	var isSufficient, isWitnessed, isConcluded bool
+	var conclude, afterWitnesses func()
 	askConsent := func(_ time.Duration, done func()) {
 		isCancelled := false
 		sendRequest(o.process, o.peer, o.replica.GetConsentTimeout(o.peer.name, o.now()), func(reply func(*replication.ClaimResponse)) {
@@ -352,19 +352,28 @@ func (o *originProcess) decideClaim(claim replication.Claim, reply func(*replica
 				peerOrigin.serveConsent(claim, reply)
 			}
 		}, func(consent *replication.ClaimResponse) {
+			if isWitnessed {
+				return
+			}
 			if isCancelled = consent == nil; !isCancelled {
 				o.observePeer(consent.Inventory)
 				peerResponses = append(peerResponses, *consent)
 			}
 			if isSufficient = o.replica.AreConsentsSufficient(streamName, peerResponses, 1); isSufficient {
 				conclude()
+			} else if isCancelled {
+				afterWitnesses = done
 			} else {
 				done()
 			}
 		})
 	}
 	conclude = func() {
-		o.update(func() { response = o.replica.ConcludeClaim(streamName, claim, peerResponses, o.now()) })
+		if isConcluded {
+			return
+		}
+		isConcluded = true
+		o.update(func() { response = o.replica.ConcludeClaim(streamName, claim, peerResponses, isWitnessed, o.now()) })
 		if response.Refusal != "" {
 			reply(&response)
 			return
@@ -374,19 +383,21 @@ func (o *originProcess) decideClaim(claim replication.Claim, reply func(*replica
 			o.replica.EndGrant(streamName, claim, o.now())
 			reply(response)
 		}
-		o.surveyTree(claim, peerResponses, func(edges []*host) {
+		o.surveyTree(claim, peerResponses, func(edges []*host, isFenced bool) {
 			holders := []*host{o.peer}
 			if !isSufficient {
 				holders = slices.Concat(holders, o.cluster.shieldHosts, edges)
 			}
 			o.waiters.waitUntil(o.process, statePersistenceTimeout, o.disk.isStateDurable, func() {
-				o.waiters.waitUntil(o.process, replica.ClaimRepairTimeout, func() bool { return o.replica.SkipsRecords(streamName) || o.replica.HasNewestRecords(streamName) }, func() {
+				o.waiters.waitUntil(o.process, o.replica.GetCopyTimeout(streamName), func() bool { return o.replica.SkipsRecords(streamName) || o.replica.HasNewestRecords(streamName) }, func() {
+					o.replica.SettleSkip(streamName, isFenced)
 					if early := o.buildGrant(claim); early.Refusal != "" || early.Skipped != nil {
 						reply(early)
 					} else {
 						o.recoverOpenSegments(holders, func() {
 							grant := o.buildGrant(claim)
 							grant.OmitPartBodies(claim, len(peerResponses) > 0)
+							grant.IsTreeFenced = isFenced
 							reply(grant)
 						})
 					}
@@ -395,6 +406,23 @@ func (o *originProcess) decideClaim(claim replication.Claim, reply func(*replica
 		})
 	}
 	o.surveyNeighbors(replica.ClaimSurveyTimeout, askConsent, conclude)
+	var surveyWitnesses func()
+	surveyWitnesses = func() {
+		if isConcluded || len(peerResponses) > 0 {
+			return
+		}
+		o.askWitnesses(claim, func(hasWitnessed bool) {
+			switch isWitnessed = hasWitnessed && len(peerResponses) == 0; {
+			case isWitnessed:
+				conclude()
+			case afterWitnesses != nil:
+				afterWitnesses()
+			default:
+				o.runAfter(replica.WitnessDelay, surveyWitnesses)
+			}
+		})
+	}
+	o.runAfter(replica.WitnessDelay, surveyWitnesses)
 }
 
 func (o *originProcess) buildGrant(claim replication.Claim) *replication.ClaimResponse {

@@ -58,7 +58,7 @@ func selectOnlyCopyOfParts(uint64) scenario {
 
 func TestPlantedPartFaultsAreDetected(t *testing.T) {
 	requireDetection(t, selectHungParent, map[plantedFault]invariant{plantNoPartDeadline: invariantFreshness})
-	requireDetection(t, selectOnlyCopyOfParts, map[plantedFault]invariant{plantLackingPartsIgnored: invariantNoFork})
+	requireDetection(t, withLostShield(selectOnlyCopyOfOpenParts, true), map[plantedFault]invariant{plantLackingPartsIgnored: invariantNoFork})
 	requireDetection(t, selectWithParts, map[plantedFault]invariant{
 		plantPartsNotSent:        invariantPartsFlow,
 		plantPartsSentTwice:      invariantSingleTransfer,

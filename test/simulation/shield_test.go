@@ -30,6 +30,13 @@ type shieldProcess struct {
 	playlists playlistChecker
 	// supersededMSNs holds, by rendition, the last MSN for which the parent sent a record of too low an epoch.
 	supersededMSNs map[string]uint64
+	// fence stands for that of store, which would expire by the real clock.
+	fence       cache.Fence
+	fencedUntil time.Duration
+}
+
+func (s *shieldProcess) isFenced(record *segment.Record, partCount int) bool {
+	return s.elapsed < s.fencedUntil && s.fence.Refuses(record, partCount)
 }
 
 type shieldFetch struct {
@@ -139,7 +146,7 @@ func (s *shieldProcess) continueFetch(renditionName string, fetch *shieldFetch, 
 			return
 		}
 		if response = cmp.Or(response, &fetchResponse{}); len(response.parts) > 0 {
-			insertParts(s.store, response.parts)
+			insertParts(s.store, slices.DeleteFunc(slices.Clone(response.parts), func(part *segment.Part) bool { return s.isFenced(&part.Record, part.Index+1) }))
 			fetch.partCount = response.parts[0].Index + len(response.parts)
 			s.playlists.check(s.cluster, s.host, s.store)
 			s.relayToEdge()
@@ -148,6 +155,9 @@ func (s *shieldProcess) continueFetch(renditionName string, fetch *shieldFetch, 
 		}
 		delete(s.fetches, renditionName)
 		fetched := response.segment
+		if fetched != nil && s.isFenced(&fetched.Record, 0) {
+			return
+		}
 		if fetched != nil && fetched.Epoch.Compare(minEpoch) < 0 {
 			s.supersededMSNs[renditionName] = fetched.MSN
 		}

@@ -154,7 +154,7 @@ func TestPlantedFaultsAreDetected(t *testing.T) {
 		plantReportsIgnored:      invariantNoFork,
 	})
 	// The origin then skips MSNs, which it need not, instead of delaying the takeover.
-	requireDetection(t, selectHangDuringTakeover, map[plantedFault]invariant{plantNoAnswerTimeout: invariantNoFork})
+	requireDetection(t, withLostShield(selectHangDuringTakeover, false), map[plantedFault]invariant{plantNoAnswerTimeout: invariantNoFork})
 	requireDetection(t, selectDrifting, map[plantedFault]invariant{plantCommonMinimum: invariantNoFork})
 	requireDetection(t, selectScenario, map[plantedFault]invariant{
 		plantNoFsync:          invariantSavedIsTrue,

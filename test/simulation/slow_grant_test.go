@@ -17,7 +17,6 @@ func selectSlowGrant(seed uint64) scenario {
 
 func scheduleTakeoverInLargeTree(c *cluster) {
 	c.addEdges()
-	c.configuredNodeCounts = map[*host]int{c.shieldHosts[0]: 60, c.edgeHosts[0]: drawElement(c, []int{900, 20_000})}
 	c.scheduleOriginLoss()
 	for _, paused := range []*host{drawElement(c, c.shieldHosts), drawElement(c, c.edgeHosts)} {
 		c.scheduleFault(faultsStart, faultsEnd-faultsStart, c.newPause(paused), paused)

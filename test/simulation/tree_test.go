@@ -91,47 +91,91 @@ func (s *shieldProcess) relayToEdge() {
 	target.playlists.check(c, owner, target.store)
 }
 
-// surveyTree does what the method of package origin does, and passes the edges to copy from to finish.
-func (o *originProcess) surveyTree(claim replication.Claim, consents []replication.ClaimResponse, finish func(holders []*host)) {
+// askWitnesses tells finish whether the shields replace the consent of the other origin.
+func (o *originProcess) askWitnesses(claim replication.Claim, finish func(isWitnessed bool)) {
 	c := o.cluster
-	if len(c.edgeHosts) == 0 || c.plantedFault == plantNoTreeSurvey || o.replica.SkipsRecords(streamName) || !o.replica.NeedsTreeSurvey(streamName, consents, 1) {
-		finish(nil)
+	o.askHeads(c.shieldHosts, nil, func(answers map[string]peer.Heads) {
+		tiers := []replica.TierHeads{{Answers: answers, NodeCount: len(c.shieldHosts) + c.lostShieldCount}}
+		finish(c.plantedFault != plantNoWitnesses && o.replica.ObserveWitnesses(streamName, claim, tiers, o.now()))
+	})
+}
+
+// treeSurvey is the state of one surveyTree.
+type treeSurvey struct {
+	fence *cache.Fence
+	// holders are ahead of the origin.
+	holders               []*host
+	hasAnswer, isCovering bool
+}
+
+// surveyTree does what the method of package origin does, and passes the edges to copy from to finish. It asks one tier after the other.
+func (o *originProcess) surveyTree(claim replication.Claim, consents []replication.ClaimResponse, finish func(holders []*host, isFenced bool)) {
+	c, survey := o.cluster, &treeSurvey{}
+	if c.plantedFault == plantNoTreeSurvey || o.replica.SkipsRecords(streamName) || !o.replica.NeedsTreeSurvey(streamName, consents, 1) {
+		finish(nil, false)
 		return
 	}
-	tiers := slices.DeleteFunc([][]*host{c.shieldHosts, c.regionalHosts, c.edgeHosts}, func(tier []*host) bool { return len(tier) == 0 })
-	o.surveyTiers(tiers, nil, false, func(holders []*host, isPathUnreachable bool) {
-		if isPathUnreachable && c.plantedFault != plantUnreachablePathIgnored {
+	if len(consents) == 0 {
+		survey.fence = o.replica.BuildFence(streamName, claim.Epoch)
+	}
+	if survey.fence != nil {
+		o.raiseFence(*survey.fence, o.elapsed+cache.FenceDuration)
+	}
+	o.surveyTiers(c.listTiers(), survey, func(isComplete bool) {
+		// Without edges, the shields' viewers are not modelled, and a shield that does not answer hides none.
+		if !isComplete && survey.hasAnswer && len(c.edgeHosts) > 0 && c.plantedFault != plantUnreachablePathIgnored {
 			o.replica.ObserveUnreachablePath(streamName, claim, len(consents) > 0)
 		}
-		askAll(holders, func(holder *host, done func()) {
+		askAll(survey.holders, func(holder *host, done func()) {
 			o.askShield(holder, replica.ClaimSurveyTimeout, func(replica.Contact) { done() })
-		}, func() { finish(holders) })
+		}, func() { finish(survey.holders, survey.isCovering && survey.fence != nil) })
 	})
 }
 
-// surveyTiers asks one of tiers after the other, and adds the nodes below the shields that are ahead to holders. hasAnswer is
-// true if a node of an earlier tier has answered.
-func (o *originProcess) surveyTiers(tiers [][]*host, holders []*host, hasAnswer bool, finish func(holders []*host, isPathUnreachable bool)) {
+func (c *cluster) listTiers() [][]*host {
+	return slices.DeleteFunc([][]*host{c.shieldHosts, c.regionalHosts, c.edgeHosts}, func(tier []*host) bool { return len(tier) == 0 })
+}
+
+// raiseFence does what the method of package origin does.
+func (o *originProcess) raiseFence(sent cache.Fence, until time.Duration) {
+	o.runAfter(replication.TickInterval, func() {
+		if current := o.replica.BuildFence(streamName, sent.Epoch); current != nil && current.Exceeds(sent) {
+			sent = *current
+			o.askHeads(o.cluster.shieldHosts, current, func(map[string]peer.Heads) {})
+		}
+		if o.elapsed < until {
+			o.raiseFence(sent, until)
+		}
+	})
+}
+
+// surveyTiers tells finish whether every node of the last tier that it asked has answered.
+func (o *originProcess) surveyTiers(tiers [][]*host, survey *treeSurvey, finish func(isComplete bool)) {
 	tier := tiers[0]
-	o.askHeads(tier, func(answers map[string]peer.Heads) {
-		names, isCovering := o.replica.EvaluateTier(streamName, answers, len(tier), o.now())
+	o.askHeads(tier, survey.fence, func(answers map[string]peer.Heads) {
+		var names []string
+		names, survey.isCovering = o.replica.EvaluateTier(streamName, answers, len(tier)+o.cluster.lostShieldCount, o.now())
 		for _, asked := range tier {
-			if slices.Contains(names, asked.name) && o.cluster.edges[asked] != nil {
-				holders = append(holders, asked)
+			if slices.Contains(names, asked.name) {
+				survey.holders = append(survey.holders, asked)
 			}
 		}
-		if hasAnswer = hasAnswer || len(answers) > 0; isCovering || len(tiers) == 1 {
-			finish(holders, hasAnswer && len(answers) < len(tier))
+		if survey.hasAnswer = survey.hasAnswer || len(answers) > 0; survey.isCovering || len(tiers) == 1 {
+			finish(len(answers) == len(tier))
 		} else {
-			o.surveyTiers(tiers[1:], holders, hasAnswer, finish)
+			o.surveyTiers(tiers[1:], survey, finish)
 		}
 	})
 }
 
-func (o *originProcess) askHeads(tier []*host, finish func(answers map[string]peer.Heads)) {
+// askHeads gives the shields of tier fence, unless that is nil. An edge holds only what its shield does.
+func (o *originProcess) askHeads(tier []*host, fence *cache.Fence, finish func(answers map[string]peer.Heads)) {
 	c, answers := o.cluster, map[string]peer.Heads{}
 	askAll(tier, func(asked *host, done func()) {
-		sendRequest(o.process, asked, replica.GetTierTimeout(c.configuredNodeCounts[tier[0]]), func(reply func(*peer.Heads)) {
+		sendRequest(o.process, asked, replica.ClaimSurveyTimeout, func(reply func(*peer.Heads)) {
+			if shield := c.shields[asked]; shield != nil && fence != nil && c.plantedFault != plantNoRelayFence {
+				shield.fence, shield.fencedUntil = *fence, c.elapsed+cache.FenceDuration
+			}
 			heads := peer.Heads{Uptime: c.elapsed - asked.process.startedAt, Renditions: peer.DescribeStream(c.getStore(asked).Stream(streamName))}
 			if c.plantedFault == plantUptimeIgnored {
 				heads.Uptime = time.Hour

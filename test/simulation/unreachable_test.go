@@ -29,9 +29,29 @@ func TestPlantedReachabilityFaultsAreDetected(t *testing.T) {
 	requireDetection(t, selectUnreachablePath, map[plantedFault]invariant{plantUnreachablePathIgnored: invariantNoFork})
 }
 
-// Without the skip of MSNs, the remaining origin can only continue at its own head or wait for the writer.
+// Without witnesses and without the skip of MSNs, the remaining origin can only continue at its own head or wait for the writer.
 func TestBothAlternativesToASkipBesideAFailedOriginBreakAPromise(t *testing.T) {
-	requireDetection(t, selectOriginLossBesideSlowLink, map[plantedFault]invariant{plantFailedOriginIgnored: invariantNoFork, plantSlowCopiesAwaited: invariantFreshness})
+	requireDetection(t, selectPathLossBesideSlowLink, map[plantedFault]invariant{plantFailedOriginIgnored: invariantNoFork})
+	requireDetection(t, withLostShield(selectOriginLossBesideSlowLink, true), map[plantedFault]invariant{plantSlowCopiesAwaited: invariantFreshness})
+}
+
+func TestPathLossBesideASlowLinkSchedules(t *testing.T) {
+	runSchedules(t, selectPathLossBesideSlowLink, 40)
+}
+
+// selectPathLossBesideSlowLink is selectOriginLossBesideSlowLink with a shield that fails too, and alone has that origin's last segments.
+func selectPathLossBesideSlowLink(uint64) scenario {
+	return scenario{name: "the writer's link to one origin is slow, and the other origin fails with a shield", schedule: func(c *cluster) {
+		index, start := c.random.IntN(2), c.drawDuration(10*time.Second, 11*time.Second)
+		slow, path := c.originHosts[index], []*host{c.originHosts[1-index], c.shieldHosts[1-index]}
+		c.scheduleFault(start-1200*time.Millisecond, faultsEnd-start, c.newSlowUploads(c.findWriter().host, []*host{slow}, 15*time.Second, 15*time.Second), slow)
+		c.scheduleFault(start-1200*time.Millisecond, 10*time.Second, c.newLinkFault(linkCut, path, append([]*host{slow, c.shieldHosts[index]}, c.shieldHosts[2:]...)), path...)
+		for _, failed := range path {
+			c.scheduleFault(start, faultsEnd-start, c.newPowerCut(failed), failed)
+		}
+		c.maySpoolOverflow = true // The takeover skips MSNs.
+		c.requireTakeover(start-1200*time.Millisecond, start+maxViewerLag)
+	}}
 }
 
 // selectSlowSite limits the uplink of the writer and one origin, so that messages pass it and segments fall behind.
@@ -75,7 +95,6 @@ func selectOriginLossBesideSlowLink(uint64) scenario {
 		c.scheduleFault(start-2*time.Second, faultsEnd-start, c.newSlowUploads(c.findWriter().host, []*host{slow}, 15*time.Second, 15*time.Second), slow)
 		c.scheduleFault(start-lead, 10*time.Second, c.newLinkFault(linkCut, []*host{failed}, append([]*host{slow}, c.shieldHosts...)), failed)
 		c.scheduleFault(start, faultsEnd-start, drawElement(c, []fault{c.newPause(failed), c.newPowerCut(failed)}), failed)
-		c.maySpoolOverflow = true // The takeover skips MSNs.
 		c.requireFreshness(maxViewerLag)
 		c.requireTakeover(start, start+maxViewerLag)
 	}}

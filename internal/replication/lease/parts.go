@@ -65,6 +65,9 @@ func (l *Lease) getPartDeadline(claimant Deficit) (deadline time.Time, isKnown b
 	return l.parts.arrivedAt.Add(timeout), interval > 0 && claimant.PartInterval > 0 && !hasEnded
 }
 
+// GetPartTarget returns the longest recent PART-TARGET, or 0 for a source without parts.
+func (l *Lease) GetPartTarget() time.Duration { return l.parts.target }
+
 // IsPartOverdue reports whether a claimant with punctual parts may take the lease.
 func (l *Lease) IsPartOverdue(now time.Time) bool {
 	deadline, isKnown := l.getPartDeadline(Deficit{PartInterval: l.parts.target})

@@ -10,15 +10,17 @@ import (
 
 // An origin handles a publisher's claim in these steps, and stops at the first refusal:
 //
-//  1. If MayWriterBeUnreachable: ask the tier below for its heads, and call IsWriterUnreachable and IsInMinority. Then BeginClaim and BuildConsentRequest.
+//  1. If MayWriterBeUnreachable: ask the tier below for its heads, and call IsWriterUnreachable and IsInMinority.
+//     Then BeginClaim, NeedsEarlySurvey and BuildConsentRequest.
 //  2. In parallel: ask each peer origin to AcceptClaim, for at most GetConsentTimeout, and ask the tier below what it holds,
 //     for at most ClaimSurveyTimeout. Pass the answers to ObserveInventory and ObservePosition. Stop once AreConsentsSufficient.
+//     Every WitnessDelay without a consent, survey the tree, and stop if ObserveWitnesses is true. That skips the checks of step 3.
 //  3. CheckUnansweredClaim if there is a tier below and nobody answered. RefuseMinorityClaim if no peer answered, MayLinkHideWriter and IsInMinority.
 //     Then ConcludeClaim. From here on every reachable origin rejects the previous writer. BeginGrant and EndGrant enclose the remaining steps.
-//  4. If NeedsTreeSurvey: ask one tier after the other for its heads, each for at most GetTierTimeout, until
-//     EvaluateTier finds it covering. Pass the inventories of the holders to ObserveInventory. If no tier covers, see ObserveUnreachablePath.
+//  4. If NeedsTreeSurvey: survey the tree, with BuildFence if a consent is missing, until HasCoveringTier.
+//     Call EvaluateTier for each tier down to that one. Pass the inventories of the holders to ObserveInventory. If no tier covers, see ObserveUnreachablePath.
 //     Steps 4 to 6 have nothing to wait for once SkipsRecords.
-//  5. For at most ClaimRepairTimeout, wait until HasNewestRecords and until the epoch is durable.
+//  5. Wait until the epoch is durable and, for at most GetCopyTimeout, until HasNewestRecords. Then SettleSkip.
 //  6. Pass the parts of the neighbors and holders to StorePart.
 //  7. BuildGrant.
 const (
@@ -188,8 +190,8 @@ func (s *replicaStream) awaitConsent(timeout time.Duration, now time.Time) bool 
 }
 
 // ConcludeClaim adopts the claimed epoch unless a peer refused or the survey revealed a live writer.
-// peerResponses has one element for each peer that answered.
-func (r *Replica) ConcludeClaim(streamName string, claim replication.Claim, peerResponses []replication.ClaimResponse, now time.Time) replication.ClaimResponse {
+// peerResponses has one element for each peer that answered. isWitnessed is the result of ObserveWitnesses.
+func (r *Replica) ConcludeClaim(streamName string, claim replication.Claim, peerResponses []replication.ClaimResponse, isWitnessed bool, now time.Time) replication.ClaimResponse {
 	for _, response := range peerResponses {
 		if response.Refusal != "" {
 			return response
@@ -199,19 +201,19 @@ func (r *Replica) ConcludeClaim(streamName string, claim replication.Claim, peer
 	if response.Refusal != "" {
 		return response
 	}
-	stream, mayLackRecords := r.streams[streamName], claim.IsWriterUnreachable
+	stream, mayBeAhead := r.streams[streamName], false
 	for _, consent := range peerResponses {
 		stream.hasPeerSeenWriter, stream.isPeerRestored = consent.HasSeenLiveWriter, consent.IsRestored
 	}
-	if len(peerResponses) == 0 && !claim.IsWriterUnreachable {
+	if len(peerResponses) == 0 && !claim.IsWriterUnreachable && !isWitnessed {
 		if response.Refusal = stream.checkWithoutConsent(claim, now); response.Refusal != "" {
 			response.IsExpired = true
 			return response
 		}
-		mayLackRecords = stream.mayWriterBeAhead(claim, now)
+		mayBeAhead = stream.mayWriterBeAhead(claim, now)
 	}
-	if response = r.AcceptClaim(streamName, claim, now); mayLackRecords {
-		r.skipUnseenRecords(stream, claim)
+	if response = r.AcceptClaim(streamName, claim, now); mayBeAhead || claim.IsWriterUnreachable {
+		stream.skip.cause, stream.skip.needsFence = &claim, len(peerResponses) == 0
 	}
 	return response
 }

@@ -39,7 +39,7 @@ func TestLateWriterIsReplacedOnlyIfThePeerCannotBeAhead(t *testing.T) {
 		r := startLateWriter(test.isSoleOrigin)
 		r.advanceTime(test.silence)
 		test.claim.Epoch = epochB
-		if refusal := r.ConcludeClaim("final", test.claim, test.peerResponses, r.now).Refusal; (refusal == "") != test.isExpected {
+		if refusal := r.ConcludeClaim("final", test.claim, test.peerResponses, false, r.now).Refusal; (refusal == "") != test.isExpected {
 			t.Errorf("%s: expected adoption to be %t, got the refusal %q", name, test.isExpected, refusal)
 		}
 	}
@@ -51,7 +51,7 @@ func TestRunningWriterDelaysATakeoverOnlyIfThePeerListedMore(t *testing.T) {
 		r.uploadSegment(replicationtest.SealSegment(epochA, 100))
 		claim := replication.Claim{Epoch: epochB, Progress: replication.Progress{Epoch: epochA, Current: replication.Entry{MSN: peerMSN}.GetPosition("720p")}}
 		var actual time.Duration
-		for ; actual < idleTimeout && r.ConcludeClaim("final", claim, nil, r.now).Refusal != ""; actual += time.Second {
+		for ; actual < idleTimeout && r.ConcludeClaim("final", claim, nil, false, r.now).Refusal != ""; actual += time.Second {
 			r.advanceTime(time.Second)
 			r.ObservePublisher(epochA.Publisher, nil, nil, r.now)
 		}
@@ -67,7 +67,7 @@ func TestGrantWaitsForALateWritersNewestRecords(t *testing.T) {
 		var offered replication.Inventory
 		offered.AddEntry("720p", replication.DescribeSegment(newest))
 		r.ObserveInventory(Neighbor{Name: "peer", IsOrigin: true}, "final", offered, 0, r.now)
-		if refusal := r.ConcludeClaim("final", claim, []replication.ClaimResponse{{}}, r.now).Refusal; refusal != "" || r.BuildGrant("final", claim, r.now).Refusal == "" {
+		if refusal := r.ConcludeClaim("final", claim, []replication.ClaimResponse{{}}, false, r.now).Refusal; refusal != "" || r.BuildGrant("final", claim, r.now).Refusal == "" {
 			t.Fatalf("expected adoption without a grant while the peer lists MSN 103, got %q", refusal)
 		}
 		expectedMSN := uint64(102)

@@ -18,14 +18,6 @@ const (
 	slowLinkSilenceTimeout = 10 * time.Second
 )
 
-// TierHeads is the result of asking one tier for its heads.
-type TierHeads struct {
-	// Answers is keyed by node name.
-	Answers map[string]peer.Heads
-	// UnreachableCount excludes the nodes that refused the connection, which serve no viewer on either side.
-	UnreachableCount int
-}
-
 // writerLink is the evidence on the link between an origin and the present writer.
 type writerLink struct {
 	// heardAt is the time of the last message that showed the writer running. slowAt is the time of the last evidence of a slow link.

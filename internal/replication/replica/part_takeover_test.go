@@ -30,7 +30,7 @@ func TestTakeoverOfPartsWithoutThePeerDoesNotDependOnTheSegmentDuration(t *testi
 			}
 		}
 		failedAt, claim := r.now, replication.Claim{Epoch: epochB, Deficit: lease.Deficit{PartInterval: partDuration}}
-		for r.now.Sub(failedAt) < idleTimeout && r.ConcludeClaim("final", claim, nil, r.now).Refusal != "" {
+		for r.now.Sub(failedAt) < idleTimeout && r.ConcludeClaim("final", claim, nil, false, r.now).Refusal != "" {
 			r.advanceTime(replication.TickInterval)
 		}
 		if actual := r.now.Sub(failedAt); actual != expected {

@@ -153,6 +153,7 @@ func (r *Replica) StartRepairs(now time.Time) (started []Repair) {
 func (r *Replica) scanRepairs(now time.Time) (started []Repair) {
 	var due []*pendingRepair
 	for key, repair := range r.repairs {
+		r.abandonSilentPeer(repair, now)
 		switch {
 		case repair.isFetching:
 		case !r.needsRepair(repair):
@@ -173,6 +174,16 @@ func (r *Replica) scanRepairs(now time.Time) (started []Repair) {
 		}
 	}
 	return started
+}
+
+// abandonSilentPeer lets a relay supply the record that a peer was sending when it fell silent, if a takeover would wait for it.
+func (r *Replica) abandonSilentPeer(repair *pendingRepair, now time.Time) {
+	updatedAt, isPeer := r.peerUpdatedAt[repair.Neighbor.Name]
+	isStalled := repair.isFetching && isPeer && now.Sub(updatedAt) > 2*MaxPeerUpdateInterval
+	hasOtherHolder := len(repair.holders) > 1 && len(repair.slowHolders) == 0
+	if isStalled && hasOtherHolder && r.isBeyondNewest(repair) {
+		repair.isFetching, repair.slowHolders = false, []Neighbor{repair.Neighbor}
+	}
 }
 
 // assignHolder gives repair its least busy holder, and reports whether that one can take another fetch.

@@ -74,6 +74,8 @@ type Replica struct {
 	isolationEndedAt time.Time
 	// connectedPauseEndedAt is the end of the last pause at whose start no peer was overdue.
 	connectedPauseEndedAt time.Time
+	// currentAt is the time of the last CheckLag that found none.
+	currentAt time.Time
 	recovery
 }
 
@@ -110,6 +112,9 @@ type replicaStream struct {
 	// of those answers that followed each other within maxRelayAnswerInterval.
 	relayAnsweredAt, relaysAnswerSince time.Time
 	skip                               skip
+	witnessed                          witnessedEnds
+	// surveyedAt is the last time at which NeedsEarlySurvey was true.
+	surveyedAt time.Time
 	// lease belongs to the writer of progress.Epoch. receivedLease counts only the records that this origin has stored.
 	lease, receivedLease lease.Lease
 	link                 writerLink

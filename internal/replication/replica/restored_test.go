@@ -31,7 +31,7 @@ func TestGrantIsRestoredUnlessANodeHasRunThroughout(t *testing.T) {
 			}
 		}
 		claim := replication.Claim{Epoch: epochB, IsForced: true}
-		r.ConcludeClaim("final", claim, []replication.ClaimResponse{other.AcceptClaim("final", claim, other.now)}, r.now)
+		r.ConcludeClaim("final", claim, []replication.ClaimResponse{other.AcceptClaim("final", claim, other.now)}, false, r.now)
 		if grant := r.BuildGrant("final", claim, r.now); grant.Refusal != "" || grant.IsRestored != test.expected {
 			t.Errorf("%s: got the refusal %q and IsRestored %t, expected a grant with %t", name, grant.Refusal, grant.IsRestored, test.expected)
 		}

@@ -21,6 +21,10 @@ type skip struct {
 	// position and isWriterUnreachable are those of replication.ClaimResponse.
 	position            *replication.Position
 	isWriterUnreachable bool
+	// cause is the claim that found that the previous writer may be running and further ahead on another origin, or nil.
+	// needsFence is true if that origin has not consented, and may therefore still relay that writer.
+	cause      *replication.Claim
+	needsFence bool
 }
 
 // SkipsRecords reports whether the grants of the present epoch skip MSNs, and therefore need no survey and no copies.
@@ -44,6 +48,26 @@ func (r *Replica) ObserveUnreachablePath(streamName string, claim replication.Cl
 			r.skipUnseenRecords(stream, claim)
 			return
 		}
+	}
+}
+
+// GetCopyTimeout returns how long a claim waits for HasNewestRecords before SettleSkip.
+func (r *Replica) GetCopyTimeout(streamName string) time.Duration {
+	if stream := r.streams[streamName]; stream != nil && stream.skip.cause != nil {
+		return ClaimRepairTimeout / 3 // The holders are probably behind the slow link that has ended the lease.
+	}
+	return ClaimRepairTimeout
+}
+
+// SettleSkip skips the MSNs that a running writer may have used on another origin, unless this origin has all that any relay can list.
+// isFenced is true if a covering tier has set the result of BuildFence.
+func (r *Replica) SettleSkip(streamName string, isFenced bool) {
+	stream := r.streams[streamName]
+	if stream == nil || stream.skip.cause == nil {
+		return
+	}
+	if stream.skip.needsFence && !isFenced || !r.HasNewestRecords(streamName) {
+		r.skipUnseenRecords(stream, *stream.skip.cause)
 	}
 }
 
@@ -72,7 +96,7 @@ func (r *Replica) skipUnseenRecords(stream *replicaStream, claim replication.Cla
 	for name := range known.Earlier.MSNs {
 		skipped.MSNs[name] = known.Earlier.GetMSN(name) + count
 	}
-	stream.skip = skip{skipped, claim.IsWriterUnreachable}
+	stream.skip.position, stream.skip.isWriterUnreachable = skipped, claim.IsWriterUnreachable
 }
 
 // isSkippedHole reports whether a grant of this origin has left the hole between head and target.

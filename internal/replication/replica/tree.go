@@ -14,18 +14,17 @@ import (
 // therefore covers the tiers below it if all its nodes answer, and none has restarted since the previous writer was
 // last live. A claim descends the tree to the first such tier, and copies what it finds. See journal/design/storage/listed-numbers.md.
 
-const (
-	// holdersPerRendition bounds the nodes from which a claim copies one rendition. A tier may have thousands.
-	holdersPerRendition = 2
-	// handshakeDuration extends a tier's timeout for each of its nodes, to which the origin usually has no connection yet.
-	handshakeDuration = time.Millisecond
-	// maxTierTimeout keeps the duration of a takeover independent of the size of the tree.
-	maxTierTimeout = 1500 * time.Millisecond
-)
+// holdersPerRendition bounds the nodes from which a claim copies one rendition. A tier may have thousands.
+const holdersPerRendition = 2
 
-// GetTierTimeout returns how long a claim waits for the heads of a tier with nodeCount nodes.
-func GetTierTimeout(nodeCount int) time.Duration {
-	return min(ClaimSurveyTimeout+time.Duration(nodeCount)*handshakeDuration, maxTierTimeout)
+// TierHeads is the result of asking one tier for its heads.
+type TierHeads struct {
+	// Answers is keyed by node name.
+	Answers map[string]peer.Heads
+	// AwaitedCount of the tier's NodeCount nodes may yet answer.
+	NodeCount, AwaitedCount int
+	// UnreachableCount excludes the nodes that refused the connection, which serve no viewer on either side.
+	UnreachableCount int
 }
 
 // NeedsTreeSurvey reports whether a node below the origins may hold records that neither origin has. consents holds the
@@ -55,10 +54,8 @@ func (r *Replica) EvaluateTier(streamName string, answers map[string]peer.Heads,
 	if stream == nil {
 		return nil, true
 	}
-	isCovering = len(answers) == nodeCount && !stream.liveAt.IsZero()
 	ownRanges, candidates := peer.DescribeStream(r.options.Cache.Stream(streamName)), map[string][]string{}
 	for name, heads := range replication.IterateSorted(answers) {
-		isCovering = isCovering && heads.Uptime > now.Sub(stream.liveAt)
 		for renditionName, held := range heads.Renditions {
 			if order := compareHeads(held, ownRanges[renditionName]); order > 0 {
 				candidates[renditionName] = append(candidates[renditionName], name)
@@ -74,7 +71,31 @@ func (r *Replica) EvaluateTier(streamName string, answers map[string]peer.Heads,
 		holders = append(holders, names[:min(len(names), holdersPerRendition)]...)
 	}
 	slices.Sort(holders)
-	return slices.Compact(holders), isCovering
+	return slices.Compact(holders), stream.isCoveredBy(answers, nodeCount, now)
+}
+
+// HasCoveringTier reports whether one of tiers covers those below it, and no node above it is awaited.
+func (r *Replica) HasCoveringTier(streamName string, tiers []TierHeads, now time.Time) bool {
+	for _, tier := range tiers {
+		if stream := r.streams[streamName]; stream == nil || tier.AwaitedCount > 0 {
+			return false
+		} else if stream.isCoveredBy(tier.Answers, tier.NodeCount, now) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *replicaStream) isCoveredBy(answers map[string]peer.Heads, nodeCount int, now time.Time) bool {
+	if len(answers) != nodeCount || s.liveAt.IsZero() {
+		return false
+	}
+	for _, heads := range answers {
+		if heads.Uptime <= now.Sub(s.liveAt) {
+			return false
+		}
+	}
+	return true
 }
 
 func compareHeads(a, b peer.Range) int {

@@ -91,7 +91,8 @@ func (w *Writer) resolvePendingGrant(now time.Time) {
 		}
 		// Only an origin's own grant shows the parts that it received before its fence.
 		mayHoldParts := w.pending.hasParts() && origin.isClaiming && !w.pending.grantors[origin]
-		mayReceiveMore := w.pending.latest.LateEpoch != segment.Epoch{} && (origin.inventory.Epoch != w.pending.epoch || mayHoldParts)
+		mayReceiveMore := w.pending.latest.LateEpoch != segment.Epoch{} && !w.pending.latest.IsTreeFenced &&
+			(origin.inventory.Epoch != w.pending.epoch || mayHoldParts)
 		mayHaveReturned := origin.isClaiming && now.Sub(w.pending.receivedAt) < maxClaimRetryDelay
 		mayAnswer := origin.isReachable || mayHaveReturned
 		return origin.isTimely() && mayReceiveMore || mayAnswer && w.hasNewerRecord(origin.inventory)

@@ -1,9 +1,13 @@
 package simulation
 
 import (
+	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 const (
@@ -119,4 +123,21 @@ func selectRestartedPath(seed uint64) scenario {
 		}
 		c.requireTakeover(start, start+5*time.Second)
 	}}
+}
+
+func TestTakeoverBesideASilentPathSkipsNoNumber(t *testing.T) {
+	selected := selectUnreachablePath(1)
+	schedule := selected.schedule
+	selected.schedule = func(c *cluster) {
+		schedule(c)
+		c.maySpoolOverflow = false
+	}
+	c := newCluster(1, "")
+	var violation error
+	if c.runScenario(selected); c.violation != nil {
+		if violation = errors.New(c.violation.detail); !strings.Contains(c.violation.detail, "skipped from") {
+			t.Fatal(violation)
+		}
+	}
+	testutil.ExpectFailure(t, "N282", violation)
 }

@@ -130,7 +130,7 @@ func (o *Origin) consultNeighbors(ctx context.Context, stream string, claim repl
 		protocol.Sleep(peerContext, replica.WitnessDelay)
 		var needsSurvey bool
 		o.update(func(time.Time) { needsSurvey = o.replica.NeedsTreeSurvey(stream, result.consents, len(peers)) })
-		if isLast = peerContext.Err() != nil; !needsSurvey || ctx.Err() != nil {
+		if !needsSurvey || ctx.Err() != nil {
 			break
 		}
 		tiers := o.surveyHeads(ctx, stream, nil, hasCompleteFirstTier)

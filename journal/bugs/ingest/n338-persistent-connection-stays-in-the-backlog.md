@@ -13,3 +13,5 @@ The first segments wait until no queued upload has been read for 0.2 s, and part
 `TestLivePartsAfterALongOutageLeaveTheBacklog` shows it.
 
 **Tests.** `TestPersistentConnectionLeavesTheBacklogOnceItIsIdle` in `internal/listener`. On two busy cores, 19 of 20 series of up to 20 standby starts had one that took over 3 s. With the first version of the fix, none of 240 starts did.
+
+**Fixed again** with [one time axis](../../design/storage/one-time-axis.md): a connection leaves the backlog when its client is first idle, which no longer replays the outage. The expected failure is a plain test.

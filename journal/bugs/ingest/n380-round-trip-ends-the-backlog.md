@@ -12,4 +12,6 @@
 
 **Cost.** N338 remains after a real outage: a stream with parts on a persistent connection is held for up to 5 s. A repeat ranks above that delay.
 
-**Test.** `TestRoundTripsOfADistantEncoderDoNotEndItsBacklog` in `internal/listener`. The tester's reproduction passes.
+**Test.** a test of distant encoders, since deleted, in `internal/listener`. The tester's reproduction passes.
+
+**Superseded** by [one time axis](../../design/storage/one-time-axis.md): a round trip ends the connection's backlog again, and `TestTakeoverDoesNotReplayTheBacklogOfABlockingEncoder` covers the replay.

@@ -1,4 +1,4 @@
-# N387: a resumed pull gives audio and video different discontinuity sequence numbers (open)
+# N387: a resumed pull gives audio and video different discontinuity sequence numbers
 
 **Found by** an independent tester, which is a model, on real processes with a scripted HLS server. The cause predates the fixes of [N328](n328-pull-keeps-rotated-key.md) and [N331](n331-resumed-pull-misses-rotated-key.md),
 which add a trigger: segments that are withheld for an overwritten key.
@@ -11,3 +11,5 @@ at the same media time. The video is sealed last and takes that one. Subtitles t
 **Fix.** None was attempted. Publishing the withheld segments would give them a wrong key without a report, and segments that get 404 would still cause the difference.
 
 **Test.** `TestRenditionsThatResumeOnBothSidesOfADiscontinuityGetOneSequenceNumber` in `internal/publisher/sequencer` is expected to fail.
+
+**Fixed.** A tag of subtitles at the start of their period adds no number: it is the tag that started the period. The test is a plain one.

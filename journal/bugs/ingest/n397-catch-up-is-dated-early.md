@@ -1,4 +1,4 @@
-# N397: a takeover just after an outage omits what a persistent connection delivered during its catch-up (open)
+# N397: a takeover just after an outage omits what a persistent connection delivered during its catch-up
 
 **Found by** an independent tester, which is a model.
 
@@ -10,3 +10,5 @@
 Each upload's age would have to follow from the durations of the media before it, which the listener does not know. That was not built.
 
 **Test.** `TestLaterUploadsOfABacklogHaveAShorterQueueDelay` in `internal/listener` shows that cause, and is expected to fail.
+
+**Fixed** by [one time axis](../../design/storage/one-time-axis.md). The takeover waits for the end of a backlog itself, so only requests that were queued get a queue delay. The test is a plain one. The case was not run again with real processes.

@@ -1,4 +1,4 @@
-# N398: a takeover replays an outage if the encoder waits for each response on a new connection (open)
+# N398: a takeover replays an outage if the encoder waits for each response on a new connection
 
 **Found by** an independent tester, which is a model. It is what remains of [N177](n177-backlog-replayed-at-takeover.md).
 
@@ -9,3 +9,5 @@
 **No fix was tried.** The takeover would have to wait until media arrives no faster than real time. In a rolling restart, let the encoder catch up before the other publisher stops.
 
 **Test.** `TestTakeoverDoesNotReplayTheBacklogOfABlockingEncoder` in `internal/ingest/hlspush` is expected to fail.
+
+**Fixed** by [one time axis](../../design/storage/one-time-axis.md): the takeover waits while late media arrives faster than real time. The test is a plain one. The case was not run again with real processes.

@@ -24,4 +24,7 @@ With real processes, a pause of 2.3 s repeated two segments in 6 of 6 streams be
 | The writer was late throughout the standby's backlog, which was at most 4 s long in the traced omissions. Those were up to 1.8 s, on saturated cores and with the fix | Earlier arrivals of the writer do not tell its own lateness from a pause of the common source. Assuming lateness would repeat every such pause. That was not tried |
 
 **Tests.** `TestTakeoverContinuesAfterTheLastMediaOfALateEncoder`, and the expected failures `TestTakeoverRepeatsNoUploadThatTheStandbyHadYetToRead` and `TestTakeoverOmitsNothingOfAWriterThatWasLateThroughoutTheBacklog`,
-in `internal/publisher/sequencer`; `TestStandbyReadsItsUploadsAfterAShortPause` in `internal/publisher`; `TestGrantHasTheArrivalsOfTheOriginWithTheNewestHead` in `internal/replication/writer`.
+in `internal/publisher/sequencer`; a test of the wait after a pause, deleted with that wait, in `internal/publisher`; `TestGrantHasTheArrivalsOfTheOriginWithTheNewestHead` in `internal/replication/writer`.
+
+**Fixed** by [one time axis](../../design/storage/one-time-axis.md), which replaces the rules above. Both expected failures are plain tests. The first supplied its "unread" uploads in real time, which is a hole in the input or a late encoder and not a full socket.
+It now supplies them at once. The other reading has `TestTakeoverOmitsNothingOfAStandbyThatResumesInRealTime`: that standby repeats media, because waiting would stall the viewers.

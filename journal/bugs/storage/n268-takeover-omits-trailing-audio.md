@@ -16,3 +16,6 @@ A second attempt extended the audio's rule to variants. In a unit test, the trai
 Only the standby's segment under the gap's MSN would remove the gap. That needs a discontinuity one MSN earlier than in the other variants, which breaks P3's alignment of variants.
 
 **Tests.** `TestTakeoverPublishesTheAudioThatTheWriterLacked`, and the expected failure `TestTakeoverPublishesTheSegmentThatOneVariantLacked`, in `internal/publisher/sequencer`.
+
+**Narrowed** by [one time axis](../../design/storage/one-time-axis.md). Locked encoders resume every track at its own end. Otherwise audio does so, without repeating the video, and variants of RTMP, SRT and fMP4 start at the earliest of their ends.
+The gap remains where the variants of unlocked encoders end in different segments, for the reason above.

@@ -19,3 +19,6 @@ The only reachable copy is behind the slow link, whose delay has no bound. That 
 
 **Test.** In the cases with a failed origin, that test of `test/durability` marks the skip as an intermittent expected failure. It accepts the skip only if the origin has logged a grant with `skips_msns=true`,
 and the playlists start at most 37 MSNs for each such epoch above the slow writer's last. Its other assertions, and the case with healthy origins, are unchanged.
+
+**Narrowed** by [the takeover beside hung nodes](../../design/storage/takeover-beside-hung-nodes.md). "Not fixable" missed a fourth choice: fence the relays. The first case skips nothing if the tier below answers, and its test is a plain one.
+The second no longer stalls viewers of segments, and still skips.

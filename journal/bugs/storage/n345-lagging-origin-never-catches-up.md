@@ -13,3 +13,5 @@ that a recovering origin denies no saved segment that its peer holds. An origin 
 A fix needs the origin to tell the writer which records it is copying, which changes the protocol. That was not tried.
 
 **Test.** `TestLaggingOriginReceivesEachMissingSegmentOnce` in `internal/replication/writer` is an expected failure.
+
+**Readiness.** An origin that stays three segments behind a running peer for 1 s now fails `/readyz` (`TestOriginThatIsThreeSegmentsBehindItsPeerReportsItsLag`), so nobody is told that the other may be stopped. The double transfer remains.

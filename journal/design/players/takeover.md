@@ -1,6 +1,6 @@
 # A takeover without a hole
 
-> A late part ends the lease, and the standby continues between two keyframes. No simulated viewer of parts stalls, where all did.
+> A late part ends the lease, and the standby continues between two keyframes. No simulated viewer of parts stalls, where all did. **Superseded** in where the standby continues by [one time axis](../storage/one-time-axis.md), and beside a paused origin by [witnesses](../storage/takeover-beside-hung-nodes.md).
 
 ## Problem
 

@@ -32,15 +32,15 @@ func (a arrival) getOrigin() time.Time { return a.at.Add(-a.end) }
 // eventClock holds the arrivals of one run in the order of their media times. It is not empty.
 type eventClock []arrival
 
-// findMediaTime returns the media time that the encoder had reached at eventTime. Punctual arrivals both before and after that time
-// must show it: the input may have had a hole since the earlier ones, and the later ones may make up for a delay of the common source.
-// Beyond its arrivals, the encoder is taken to run in real time.
-func (c eventClock) findMediaTime(eventTime time.Time) time.Duration {
+// findMediaTime returns the media time that the encoder had reached at eventTime. The input may have had a hole before that time, so only
+// the later arrivals count. They count only as far as one up to comparedUntil was as punctual: after it, they may make up for a delay
+// of the common source, which the other encoder had too. Beyond its arrivals, the encoder is taken to run in real time.
+func (c eventClock) findMediaTime(eventTime, comparedUntil time.Time) time.Duration {
 	index := slices.IndexFunc(c, func(next arrival) bool { return !next.at.Before(eventTime) })
 	if index < 0 {
 		return eventTime.Sub(c[len(c)-1].getOrigin())
 	}
-	earlierCount, limit := 1, getLaterTime(eventTime, c[0].at.Add(minClockHistory))
+	earlierCount, limit := 1, getLaterTime(comparedUntil, c[0].at.Add(minClockHistory))
 	for earlierCount < len(c) && !c[earlierCount].at.After(limit) {
 		earlierCount++
 	}
@@ -76,7 +76,7 @@ func (c eventClock) isCatchingUp(interval time.Duration) bool {
 func (c eventClock) measureOffset(other eventClock) time.Duration {
 	offsets := make([]time.Duration, len(other))
 	for index, next := range other {
-		offsets[index] = c.findMediaTime(next.at) - next.end
+		offsets[index] = c.findMediaTime(next.at, other[len(other)-1].at) - next.end
 	}
 	return slices.Min(offsets)
 }

@@ -17,6 +17,7 @@ func TestTakeoverContinuesAfterTheLastMediaOfALateEncoder(t *testing.T) {
 		"the common source pauses":   {[8]time.Duration{0, 0, 2000, 2000, 2000}, [8]time.Duration{0, 0, 2000, 2000, 2000, 2000, 2000, 2000}},
 		"the standby was late twice": {standby: [8]time.Duration{0, 1500, 600}},
 		"the standby was late then":  {standby: [8]time.Duration{0, 0, 0, 0, 1200, 200}},
+		"the standby started late":   {standby: [8]time.Duration{1300, 1300, 1300, 400}},
 		"both were late then":        {[8]time.Duration{0, 0, 0, 1200, 1200}, [8]time.Duration{0, 0, 0, 1200, 1200, 600}},
 	} {
 		f := newFixture(t)

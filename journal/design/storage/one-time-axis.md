@@ -16,7 +16,8 @@ Each of them gives an offset between the two axes, and the least is right. Every
 |---|---|
 | The most punctual arrival ever | A pause of its input. It would drop that much future media, and stall |
 | The most punctual later arrival (built first) | A common source that was late and catches up. `TestStandbyThatCatchesUpOmitsNoneOfACommonLag` omitted 4 segments |
-| **The later of the origins from before and from after that time** | Nothing in the tests. In a run's first 2 s all arrivals count as earlier, which dates a pull's first playlist (N317) |
+| The later of the origins from before and from after that time | A standby that was late when its backlog began, such as a replaced writer. The promise check saw 3 s replayed |
+| **The later arrivals, as far as one before the writer's end was as punctual** | Nothing in the tests. A run's first 2 s always count, which dates a pull's first playlist (N317) |
 
 The takeover is no longer decided at the grant. It stays pending until there is media after the writer's end, and while late media arrives faster than real time, for at most 2.5 segment durations.
 That deleted the publisher's wait after a pause and the listener's idle count (N248, N338, N397, N398). A resume point stays with each track, so media that arrives later is skipped by the same rule.

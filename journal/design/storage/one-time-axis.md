@@ -66,4 +66,3 @@ Over RTMP, SRT, fMP4, and HLS with MPEG-TS and with fMP4, each of about 250 pict
 
 `TestTakeoverBetweenLockedEncodersHasEveryFrameOnce` draws ladders, B-frames, unequal keyframes and a separate last upload for each rendition. 1,000 cases passed.
 
-@@PLAYERS@@

@@ -18,8 +18,8 @@ const (
 	// requestTimeout is that of players with default settings.
 	requestTimeout = 10 * time.Second
 	sweepInterval  = 500 * time.Millisecond
-	// maxNoise is the most that a hypervisor was seen to take in one second.
-	maxNoise = 0.66
+	// maxNoise is the most that a hypervisor was seen to take. A machine keeps its noiseFactor for meanNoiseSeconds.
+	maxNoise, meanNoiseSeconds = 0.75, 120
 	// lineRate is the bytes a second of a viewer's line.
 	lineRate = 50e6 / 8
 )
@@ -31,12 +31,12 @@ type edge struct {
 	coreCount float64
 	// speed is the share of the CPU that a fault leaves.
 	speed float64
-	// noise is the share that scenario.noiseShare takes in the present second.
-	noise    float64
-	isDown   bool
-	limits   admission.Limits
-	random   *rand.Rand
-	treeNode loadtabletest.Node
+	// noise is the share that scenario.noiseShare takes in the present second. noiseFactor is the ratio of its mean to that.
+	noise, noiseFactor float64
+	isDown             bool
+	limits             admission.Limits
+	random             *rand.Rand
+	treeNode           loadtabletest.Node
 	// now is the loop's clock. It is ahead of the fleet's by the work of the present step.
 	now time.Time
 	// generatorBacklog is the work of a load generator that has found no idle time yet.
@@ -105,7 +105,7 @@ func (e *edge) runStep() {
 		e.tick()
 	}
 	if stepStart.Sub(startTime)%time.Second == 0 {
-		e.noise = min(e.noiseShare*e.random.ExpFloat64(), maxNoise)
+		e.drawNoise()
 	}
 	if stepStart.Sub(startTime)%sweepInterval == 0 {
 		e.sweepRequests()
@@ -128,6 +128,14 @@ func (e *edge) runStep() {
 			e.caughtUpAt = e.now
 		}
 	}
+}
+
+// drawNoise follows measured steal: a machine's mean lasts for minutes, and its seconds deviate by half of that mean.
+func (e *edge) drawNoise() {
+	if e.noiseFactor == 0 || e.random.IntN(meanNoiseSeconds) == 0 {
+		e.noiseFactor = e.random.ExpFloat64()
+	}
+	e.noise = min(e.noiseShare*e.noiseFactor*(1+e.random.ExpFloat64())/2, maxNoise)
 }
 
 func (e *edge) idleFor(duration time.Duration) {

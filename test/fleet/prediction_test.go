@@ -17,7 +17,7 @@ var plan = struct {
 }{
 	edgeCount:             flag.Int("edges", 60, "the number of edges"),
 	coreCount:             flag.Float64("cores", 4, "each edge's cores"),
-	microsecondsPerViewer: flag.Int("viewer-cost", 0, "a measured mean of µs per viewer-second, to which all costs are scaled"),
+	microsecondsPerViewer: flag.Int("viewer-cost", 0, "the measured busy µs per viewer-second, to which all costs are scaled"),
 	holdDuration:          flag.Duration("hold", 20*time.Second, "the time between the last join and the first fault"),
 	faults:                flag.String("faults", "", "a list of slow, bursts, correlated, demand and zone"),
 }
@@ -35,7 +35,7 @@ func init() {
 	flag.Float64Var(&plan.partShare, "part-share", 0, "the share of the viewers that ask for parts")
 	flag.Float64Var(&plan.bitrateScale, "bitrate-scale", 0.1, "the factor for the reference bitrates")
 	flag.Float64Var(&plan.stealShare, "steal", 0, "the share of each CPU that is always stolen")
-	flag.Float64Var(&plan.noiseShare, "noise", 0, "the mean share that is stolen in bursts of one second")
+	flag.Float64Var(&plan.noiseShare, "noise", 0, "the mean of stolen time over the sum of stolen and busy time; it varies among the machines")
 	flag.DurationVar(&plan.segmentDuration, "segment-duration", time.Second, "the duration of a segment")
 	flag.DurationVar(&plan.costs.handshake, "handshake-cost", measuredCosts.handshake, "the CPU time of a TLS handshake")
 }

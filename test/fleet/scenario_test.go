@@ -30,7 +30,7 @@ type scenario struct {
 	costs      costs
 	// stealShare of every CPU goes to other tenants.
 	stealShare float64
-	// noiseShare more is lost on average, drawn for each edge and second from an exponential distribution.
+	// noiseShare more is lost on average, unevenly over the edges and the time. It is stolen time over the sum of stolen and busy time.
 	noiseShare float64
 	// generatorCostRatio is the CPU time that a load generator on the edge's cores spends for each second of the edge's.
 	generatorCostRatio float64

@@ -11,7 +11,7 @@ None of those closed the loop from an edge's CPU through its report to the other
 
 | Model | Detail |
 |---|---|
-| CPU | One queue with the speed of all cores. A handshake costs 520 µs, a request 36 µs and a byte 1.14 ns, which fits 125 µs for a phone's second and 600 µs for the reference load. Steal is constant, or drawn for each second |
+| CPU | One queue with the speed of all cores. A handshake costs 520 µs, a request 36 µs and a byte 1.14 ns, which fits 125 µs for a phone's second and 600 µs for the reference load. Steal is constant, or differs among the machines and the seconds |
 | Players | Blocking reloads of segments or parts, a buffer, 10 s timeouts, a backup edge, `Retry-After`, and a new join when both edges have failed. Some forget redirects |
 | Handler | 200 lines that call the policy in the order of `delivery`. The real handler would make calls between edges |
 | Missing | Links, event loops that lose their core one at a time, content steering, hung edges, the media's path through the tree |
@@ -43,14 +43,18 @@ Three things followed.
 ## Against a real run
 
 Ten four-core edges served 90,000 phones, a quarter of them on parts, at `a2065507`. The hypervisor took 11% of the CPU on average, and 30 to 50% of some machines for minutes.
-The simulation ran afterwards with `-edges 10 -viewers 90000 -join-rate 2500 -part-share 0.25 -viewer-cost 190 -noise 0.1 -cohort 25`, so this is a comparison and no prediction.
+The simulation ran afterwards, so this is a comparison and no prediction.
 
 | p99 delay of segments | Join | Peak | One slow machine | Bursts | Zone lost | Startup p99 | Stalls |
 |---|---|---|---|---|---|---|---|
 | Measured | 672 ms | 721 ms | 1,344 ms | 1,442 ms | 1,573 ms | 1,245 ms | 1,749 |
-| Simulated | 750 ms | 582 ms | 1,101 ms | 903 ms | 787 ms | 454 ms | 0 |
+| Simulated, with 10% of steal that is independent in each second | 750 ms | 582 ms | 1,101 ms | 903 ms | 787 ms | 454 ms | 0 |
+| Simulated, with steal fitted to that run; mean of four seeds | 659 ms | 788 ms | 1,065 ms | 1,137 ms | 929 ms | 493 ms | 0 |
 
-Both refused nobody. **Only three of the seven figures are within 20%.** The real stalls were on machines with lasting steal, and the model's noise is independent in each second. Its results for large fleets are therefore a lower bound.
+The first model of steal was wrong twice. A machine's steal lasts for minutes. And it occurs only while the machine wants to run, so 11% of stolen beside 36% of busy time is a loss of 22%.
+The last row is `-edges 10 -viewers 90000 -join-rate 2500 -part-share 0.25 -viewer-cost 145 -noise 0.22 -cohort 25 -faults slow,bursts,zone`, with a policy that had been improved since the run.
+
+No run refused anybody. **Even the fitted model is within 20% only before the faults.** It lacks the tree's delay, the generators' lag, and loops that lose their core one at a time. Its results for large fleets are a lower bound.
 
 ## The search
 

@@ -158,7 +158,7 @@
 - [N383: a header that is rewritten before the last part is listed loses that part (open)](ingest/n383-rewritten-header-loses-last-part.md)
 - [N384: a restart within a segment of byte ranges can lose its declared discontinuity (open)](ingest/n384-byte-range-restart-loses-discontinuity.md)
 - [N386: unanswered requests for a constant SAMPLE-AES key delay a pull's parts (open)](ingest/n386-sample-key-request-delays-parts.md)
-- [N387: a resumed pull gives audio and video different discontinuity sequence numbers (open)](ingest/n387-resumed-pull-splits-discontinuity-sequences.md)
+- [N387: a resumed pull gives audio and video different discontinuity sequence numbers](ingest/n387-resumed-pull-splits-discontinuity-sequences.md)
 - [N388: a new pull's renditions start on both sides of a discontinuity (open)](ingest/n388-start-wait-splits-discontinuity-sequences.md)
 - [N389: a new pull with a key file that only players parse started five segments late](ingest/n389-wrapped-key-delays-start-of-pull.md)
 - [N390: after a restart of the publisher, a wrapped key under one name stopped the stream](ingest/n390-wrapped-key-under-one-name-stalls.md)
@@ -168,8 +168,8 @@
 - [N394: a pulled segment after a restart gets the old section or SAMPLE-AES key if the new one cannot be fetched (open)](ingest/n394-failed-section-request-keeps-old-section.md)
 - [N395: one late upload during an overlap gave the survivor the other encoder's section](ingest/n395-delayed-overlap-keeps-other-section.md)
 - [N396: a second encoder's `EXT-X-ENDLIST` leaves its section on the first one's segments (open)](ingest/n396-stopped-second-encoder-leaves-its-section.md)
-- [N397: a takeover just after an outage omits what a persistent connection delivered during its catch-up (open)](ingest/n397-catch-up-is-dated-early.md)
-- [N398: a takeover replays an outage if the encoder waits for each response on a new connection (open)](ingest/n398-blocking-encoder-replays-outage.md)
+- [N397: a takeover just after an outage omits what a persistent connection delivered during its catch-up](ingest/n397-catch-up-is-dated-early.md)
+- [N398: a takeover replays an outage if the encoder waits for each response on a new connection](ingest/n398-blocking-encoder-replays-outage.md)
 - [N399: an overlapping restart can still give all segments the old process's section (open)](ingest/n399-overlapping-restart-still-keeps-old-section.md)
 - [W14: a publisher on its own machine seemed a single point of failure](ingest/row-w14-publisher-on-its-own-machine.md)
 
@@ -381,7 +381,8 @@
 - [N365: with separate audio, default video.js freezes when its variant stops](players/n365-videojs-freezes-when-its-variant-stops.md)
 - [N372: default Shaka Player with whole segments freezes after a second encoder outage](players/n372-shaka-freezes-after-a-second-outage.md)
 - [N385: video.js froze when a draining edge redirected it to the CDN](players/n385-videojs-freezes-at-a-drain-to-the-cdn.md)
-- [N400: a JavaScript player without a backup edge ends early in a drain without room (open)](players/n400-script-without-a-backup-ends-at-a-drain.md)
+- [N400: a JavaScript player without a backup edge ends early in a drain without room](players/n400-script-without-a-backup-ends-at-a-drain.md)
+- [N420: without a fallback name, Shaka Player freezes once both of its edges have left (open)](players/n420-shaka-ignores-pathway-clones.md)
 - [W7: a playlist could end earlier at the backup edge or the CDN](players/row-w7-playlist-at-backup-or-cdn.md)
 - [W12: the documented container command ran no watchdog](players/row-w12-docker-run-without-watchdog.md)
 - [W22: a URI that one node has listed can get an error from another](players/row-w22-errors-for-listed-uris.md)
@@ -427,6 +428,7 @@
 - [N263: switches on an edge without a limit exceeded the other edge's reserve](capacity/n263-switches-exceed-the-others-reserves.md)
 - [N270: an edge whose link had collapsed kept its last nine viewers](capacity/n270-slow-edge-keeps-its-last-viewers.md)
 - [N357: the sample caches forwarded every CORS preflight request](capacity/n357-caches-forward-preflights.md)
+- [N421: a full network is not back to normal 10 s after its faults](capacity/n421-slow-recovery-of-a-full-network.md)
 - [W3: do viewers stall when one edge loses 75% of its CPU or link?](capacity/row-w03-edge-loses-most-capacity.md)
 - [W5: does a 410 for the playing rendition end playback?](capacity/row-w05-refused-playing-rendition.md)
 - [W13: does one failure in a full network refuse a watching viewer?](capacity/row-w13-one-failure-in-a-full-network.md)

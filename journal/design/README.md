@@ -23,16 +23,20 @@
 
 ## Storage and takeover
 
+- [Publishers that both upload all the time](storage/dual-uploads.md): Rejected: two origins that choose between two uploads give one number two segments, and a choice that they agree on is the lease again. It could save at most 0.05 s on loopback and 0.19 s at 40 ms.
 - [Epochs with two origins and no quorum](storage/epochs.md): The publisher proposes an epoch, without a quorum. Takeover with one origin down. Its lateness rule is **superseded** by lease.
 - [Incremental inventories](storage/incremental-inventories.md): Send only the changed entries. 7.3 to 8.9 ms of CPU per segment instead of 8.6 to 10.8.
 - [A lease renewed by delivered media](storage/lease.md): Delivered media renews the writer's lease. Slow and partly failed encoders are replaced in 2.6 to 4.6 s; before, they were not.
 - [One entry for each listed number](storage/listed-numbers.md): A numbered record is never refused; a grant first collects what any tier lists; a restarted relay asks every watch. No hole, reused number or older window in the four reproduced cases.
+- [A typed description of each record's media](storage/media-description.md): Records carry their broadcast, period and tracks, read once by the publisher. About 0.7 kB for a segment of five parts; nodes of cf66230 relay it unchanged.
 - [One replicated object](storage/one-replicated-object.md): Each record embeds what its playlist entry needs. One replication path, for 0.2 to 1.5% more bytes.
+- [One time axis for two encoders](storage/one-time-axis.md): One mapping from media time to arrival replaces seven estimators, and equal timestamps replace that mapping. Two ffmpeg encoders change over without a discontinuity or a lost frame, by all five inputs.
 - [Continuing an encoder's playlist after a publisher restart](storage/publisher-restart.md): Each record names its segment in the encoder's playlist. Retried uploads are published once, a pull skips nothing, and a restart adds one discontinuity.
 - [A recovery that is slow](storage/recovery.md): Serve after a bounded time; delay readiness, grants and 404s. No saved segment denied on one core; on half a core some are.
 - [Saved status comes from inventories, and fsync is off the delivery path](storage/saved-status.md): Relay before the fsync; derive "saved" from inventories. A slow or full disk is off the delivery path.
 - [A slow disk beside many streams](storage/slow-disk.md): No read or log write under a lock that all streams need. A call that blocks for 4 s stalls nobody; 200 streams on 8 cores remain short of CPU.
 - [Per-stream byte budgets](storage/stream-budgets.md): Each rendition reserves its playlist's bytes. A large stream is refused and evicts nothing listed.
+- [A takeover beside hung nodes](storage/takeover-beside-hung-nodes.md): The tier below replaces a hung origin's consent, behind a fence, and no node is awaited twice. A hung writer and origin stall nobody, where all viewers of parts stalled; with a hung node in every tier, no viewer of segments stalls.
 
 ## Between nodes
 
@@ -41,6 +45,7 @@
 - [The CPU cost of a hop](tree/hop-cost.md): Fewer wake-ups, and timer slack. 0.008 to 0.009 cores per edge instead of 0.020; with parts, 974 nodes need 89% of one machine.
 - [The delay of a hop](tree/hop-delay.md): BBR, restarted between bursts; store and forward. p99 of about 210 ms over four 40 ms hops; cut-through gains 13 ms and is off.
 - [The cost of an idle node](tree/idle-cost.md): Align periodic work to one timer grid. An idle edge uses 0.96% of a core instead of 1.45%. Its heartbeat interval is **superseded** by hop-cost.
+- [Long links](tree/long-links.md): Erasure-coded UDP below TLS on links of 20 ms or more. Over four hops of 160 ms with 1% loss, the p99 fell from 3.1 s to 0.36 s.
 - [Many streams on one cluster](tree/many-streams.md): Plan one stream at a time. A relay's CPU time halves at 50 streams; many-streams-ingest continues it.
 - [Failover under overload](tree/overload.md): Timeouts grow with the announced scheduling delay. 0 to 2 failovers instead of about 1,100. Its formula is **superseded** by failover-by-progress.
 - [Parent ranking](tree/parent-ranking.md): Stable matching on a rendezvous hash. 15 edges per regional; a failure adds 1 or 2 to a sibling.
@@ -63,32 +68,35 @@
 - [What the player may call live](players/player-states.md): Video is live once the playlist has grown. No clock is needed, and old video is not shown as live.
 - [Playlists are rendered from self-contained records](players/playlist-rendering.md): Render from self-contained records. A cold node renders the same bytes.
 - [Surviving an encoder outage: the answer to a blocking reload that times out](players/reload-timeout.md): A reload that times out gets the present playlist. **Superseded** by encoder-outage, except for Chrome and Firefox.
+- [A session outlives both of its edges](players/scale-in.md): Steering replaces a departed edge with a pathway clone, or with a pathway under a shared name for players that cannot use one. Default hls.js, Shaka Player and video.js freeze for at most 0.1 s through four drains; Shaka Player needs the name.
 - [A hung edge becomes a closed connection](players/silent-edge.md): A child process kills a hung edge, and does not count a wait for a CPU. Connections close within 0.7 s; default Shaka Player freezes for 0 s instead of 9.5.
 - [Players that never take a backup](players/single-host-players.md): A shared host name and a watchdog. Players without failover survive a crash and a frozen process. Its watchdog is **superseded** by silent-edge.
 - [Default hls.js on a hung edge, repeated failures, and a status that no player dies of](players/stalled-request.md): One 410 ends a hung request; pathways are cloned. Default hls.js is 2.1 to 2.8 s late, and survives a second crash.
 - [Time to first frame in default browser players](players/startup.md): A script's playlists offer nothing that it would load before its first frame. Default players start in 0.45 to 0.61 s instead of 0.60 to 1.47 s.
 - [The writer on a starved machine](players/starved-writer.md): A delay that the standby or its claim shares does not count against the writer. No takeover in 724 pauses of all links, against 5 in 242.
-- [A takeover without a hole](players/takeover.md): A late part ends the lease, and the standby continues between two keyframes. No simulated viewer of parts stalls, where all did.
+- [A takeover without a hole](players/takeover.md): A late part ends the lease, and the standby continues between two keyframes. No simulated viewer of parts stalls, where all did. **Superseded** in where the standby continues by one time axis, and beside a paused origin by witnesses.
 
 ## Admission and routing
 
 - [Finding an edge's capacity without being told](capacity/admission-controller.md): Infer capacity from transfer times and a ramp. **Superseded** by reservations.
+- [Routing by arrival rates](capacity/arrival-rates.md): Joins, moves and returns each take a share of their target's arrival rate. That replaced seven rules, but not their lines. Most of the gain in stability is admission's.
 - [Thirty days of audience figures](capacity/audience-retention.md): Fold old counters into a sum, and subtract the expired curve. A daily stream shows 30 days of sessions instead of 120.
 - [Counting and revoking viewers without a coordinator](capacity/audience.md): Rising counters; admit first and end the oldest session later. Under 0.5% of an edge's CPU time.
 - [One authorization step](capacity/authorization.md): Parse the route, authorize, then dispatch. Revocation holds on five routes instead of three; a token has one spelling.
 - [Serving downstream caches](capacity/cdn.md): URLs without a session, with reserved bandwidth. 1,000 viewers through a cache, without a stall.
+- [A simulation of the whole fleet](capacity/fleet-simulation.md): The real policy runs on virtual time with measured costs. It reproduced the evacuation at `697b319f`, and the collapse only in part. It is optimistic about noisy machines.
 - [Tell a shared bottleneck from the viewers' own lines](capacity/hidden-bottlenecks.md): Find a full link by its constant rate, and a full proxy by the lines that it slows. No refusal on slow lines, against about 800. A surge on a traffic shaper or a proxy still stalls viewers.
 - [Stalls behind the edge's own queue](capacity/interface-queue.md): Keep TCP from starving viewers behind the edge's own queue. Stalled viewers on a full link fell from 6 to 13 to at most 2 of 160.
 - [Admit at once, and act on lateness](capacity/lateness.md): Admit at once, fill 73%, and move viewers when a backlog grows. Half the constants, and startup p99 0.4 s instead of 2 to 10 s with slow readers. A surge behind a proxy is no longer held back.
 - [The remaining stalls and false refusals of a full edge](capacity/overload-stalls.md): Protect the second segment, repeat undecided joins, and spread restarts after a pause. No false refusal at a cold edge; 1 or 2 viewers still stall after some pauses.
 - [Admission by reservation](capacity/reservations.md): Sessions reserve their peak rate; only capacity is measured. 85 to 90% of a link is used instead of 81 to 261%. Its estimators are **superseded** by lateness.
 - [Restarting a full edge's viewers after a pause](capacity/restart-after-pause.md): Withhold a stalled player's last byte until everybody has a segment; shed a CPU by work. Buffers of 0.4 s instead of 0.1 s after a pause. Viewers still stalled in 10 of 165 runs. **Superseded** by lateness.
-- [Routing by zone, without held slots](capacity/routing-by-zone.md): Loads stay in their zone, one summary leaves it, and no slot is held. No refusal at 200,000 joins a second until 99.9% full (simulated).
+- [Routing by zone, without held slots](capacity/routing-by-zone.md): Loads stay in their zone, one summary leaves it, and no slot is held. No refusal at 200,000 joins a second until 99.9% full (simulated). Its rules for late edges are **superseded** by arrival-rates.
 - [Routing joins on old figures](capacity/routing-joins.md): Draw by room, and hold a slot before the last redirect. **Superseded** by routing-by-zone.
 - [Leaving a lagging edge, and returning](capacity/routing-lag.md): An edge forwards its sessions from a lag of 1.5 segments. A throttled edge stalls no viewer of whole segments.
 - [How an edge learns the other edges' room](capacity/routing-loads.md): Versioned load records travel through the tree. Every edge knows of a silent zone after 1.0 s (simulated). Its digests are **superseded** by routing-by-zone.
 - [Moving a session any number of times](capacity/routing-sessions.md): Two listed edges, each of which serves or forwards. A lost zone's 115,830 sessions all fit (simulated); a hang costs one timeout.
-- [Leaving an edge that has lost most of its CPU](capacity/slow-edge.md): Reloads are answered as fast as their segments can be sent. A loss of 75% of the CPU costs 0 to 2 stall seconds instead of 1 to 309.
+- [Leaving an edge that has lost most of its CPU](capacity/slow-edge.md): Reloads are answered as fast as their segments can be sent. A loss of 75% of the CPU costs 0 to 2 stall seconds instead of 1 to 309. Its rules for moves are **superseded** by arrival-rates.
 - [Answering every join when TLS handshakes exceed the CPU](capacity/tls-overload.md): Queue handshakes behind viewers. Every join got an answer. **Superseded** by order-of-service and reservations.
 - [Keep a traffic shaper's queue in the edge](capacity/traffic-shaper.md): Keep a traffic shaper's queue in the edge, and let first segments wait for it. A surge stalls for seconds or not at all, instead of up to 500 s. Behind a proxy, a surge cannot be told from slow lines in time.
 - [Sessions, backups and draining](capacity/viewer-sessions.md): The session is a signed path element. One rendered playlist serves everyone. Its choice of backups is **superseded** by routing-sessions.
@@ -101,16 +109,19 @@
 - [An edge's cost is cache misses](transport/cache-misses.md): Prefetch each connection's state, and touch less of it. 1.9 times nginx's viewers per core instead of 1.4; the target of 2 is missed.
 - [Encrypting from the shared body](transport/cipher.md): An own TLS 1.3 record writer, with OpenSSL's cipher. 13 to 22% less CPU time with AVX-512, and no gain without it; there the build tag `gcrypt` gains up to 12%.
 - [Congestion control for viewers](transport/congestion-control.md): BBR only for distant viewers. No stall at 0.1% loss, and half the cost nearby.
+- [A viewer's request passes five stages](transport/delivery-stages.md): `delivery` only orders the packages `authorize`, `route`, `admit`, `wait` and `hls`. No response changed, playback still allocates nothing, and a viewer's second costs 3.3 µs instead of 3.6.
 - [An edge's memory, sockets included](transport/edge-memory.md): No budget for sockets. 167 MB, and 130 to 200 MB in sockets; a budget of 40 MB doubles the median delay.
 - [Event loops inside a Go process](transport/event-loop.md): Event loops that yield and leave a shared core. With the next two, 105 µs per viewer-second instead of 313, for plain HTTP on loopback.
 - [Startup time, and an answer for every join](transport/join-surge.md): Catch-up yields to joins, and old requests are answered first. A cold edge's startup p99 is 1.4 to 1.6 s instead of 2.1.
 - [A large edge](transport/large-edge.md): Every loop accepts, each iteration's work is bounded, and a surge collects garbage less often. 10 cores cost 1.41 times as much per viewer as 2 on an idle machine, and 1.04 times five separate edges; 0.1% of the iterations exceed 5 ms; both targets are missed.
+- [A reused connection does not answer for another edge](transport/misdirected-requests.md): A request for another edge's host gets 421 if its TLS connection was opened for a different name. Chromium then reaches both edges behind one address, and two edges of 4 viewers admit 8 joins instead of 4.
 - [The order in which an edge serves its clients](transport/order-of-service.md): Least slack first, due within 1 s. The best p99 of four orders; it prevents no stall on a saturated edge.
 - [The roofline of an edge](transport/roofline.md): No io_uring, zero-copy sending, larger bursts or HTTP/3. A program that only sends costs the same as an edge; 1.3 to 1.9 times nginx, by the path, against a target of 2.5.
 - [How a segment reaches a socket](transport/send-path.md): Splice from kernel pages. About 108 µs instead of 186. Its TLS path is **superseded** by cipher.
 
 ## Operation
 
+- [Access rules travel from the origins](operation/access-rules.md): The origins publish each stream's rules as a watch topic, without secrets. An edge with an outdated file answers 401 without a JWT and 200 with one; it answered 200 to both.
 - [The cluster file and the inventory](operation/cluster-file.md): One YAML file without secrets, decoded from a node tree. Each error names its line and key.
 - [Credentials and their rotation](operation/credentials.md): One bundle per identity; rotation in three steps. Consecutive steps interoperate; open connections outlive a rotation.
 - [A JWT secret is declared, not detected](operation/jwt-key-types.md): Separate lists for public keys and secrets. No key file can act as a secret; one upgrade step.
@@ -124,7 +135,9 @@
 - [What the bug fixes cost](testing/cost-of-fixes.md): Measure the bug fixes against ea79850. No difference at one edge; 974 nodes need more than 24 cores.
 - [One hour of churn and faults](testing/endurance.md): Compare quarters' medians, on processes that are never restarted. Flat through an hour with 120 faults; the latest hour passed with polling viewers and every stall asserted.
 - [The household path](testing/household-path.md): Emulate a line per viewer; count whole cores. The first release's edge cost more than nginx there: 1,123 µs against 931.
+- [A scale benchmark that can judge large edges](testing/large-edges-benchmark.md): Separate cores, one source address per viewer, and a lag probe that invalidates a run. The generators use 0.87 times their edges' CPU time.
 - [The load generator](testing/load-generator.md): An own client that compares with one shared copy. About 126 µs per viewer-second instead of 570.
+- [CI runs each real-time test on its own cores](testing/parallel-ci.md): Each test of real processes is a job with its own cores, network namespace and temporary directory. All jobs hold 13,300 core-seconds, which is 7 minutes on 32 cores by calculation; CI took 25.
 - [Stalls and cost of viewers of parts](testing/part-stalls.md): Simulated viewers of parts start as real players do. No stall in three runs of 1,300 viewers, and at most 222 ms on a hung edge; twice the viewers per core of nginx is missed.
 - [The independent promise check](testing/promise-check.md): Record a history from outside, then validate each promise. Every run and finding, the open ones included.
 - [Compound faults in the promise check](testing/promise-compound-faults.md): Time faults against each other, and excuse a fork only if nobody held the media. It finds four faults of the first release and three regressions; lists every run and each review of a changed test.

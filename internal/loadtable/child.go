@@ -11,9 +11,11 @@ import (
 
 const (
 	// A node's edges share digestByteRate for the sections of their digests, each within these bounds, in bytes a second.
-	digestByteRate, minEdgeByteRate, maxEdgeByteRate = 72_000, 1200, 8000
-	// sampleInterval is how long a child keeps the same sample of a large zone.
-	sampleInterval = 2 * time.Second
+	digestByteRate, minEdgeByteRate, maxEdgeByteRate = 84_000, 1200, 7000
+	// sampleInterval is how long a child keeps the same sample of a large zone, and the same part of its exceptions.
+	sampleInterval = time.Second
+	// An edge gets ownZoneExceptionFactor times as many exceptions of its own zone as of another.
+	ownZoneExceptionFactor = 4
 
 	// If a quarter of a node's children, and at least minLateChildCount, have reported later than SilenceTimeout within
 	// overloadRetention, they share a lack of CPU time. Removing and adding them on every node would add to it, so
@@ -260,27 +262,29 @@ func (c *Child) startSubscription(message []byte) []byte {
 	return message
 }
 
-// computeExceptionLimit divides half of an edge's byteRate among the zones that have exceptions.
+// computeExceptionLimit divides an edge's byteRate among the zones that have exceptions. Few of them change in every interval.
 func (v *View) computeExceptionLimit(byteRate int) int {
 	zoneCount := 0
 	for _, zone := range v.zones {
 		zoneCount += min(len(zone.exceptions), 1)
 	}
 	intervalBytes := int(float64(byteRate) * ExchangeInterval.Seconds())
-	return max(intervalBytes/2/exceptionSize/max(zoneCount, 1), minExceptionCount)
+	return max(intervalBytes/exceptionSize/max(zoneCount, 1), minExceptionCount)
 }
 
 func (c *Child) listSections(exceptionLimit, sampleSize int, now time.Time) []section {
-	zones := c.table.view.zones
+	zones, offset := c.table.view.zones, computeSampleOffset(c.seed, now)
 	sections := make([]section, 0, 2*len(zones)+len(c.zones))
 	for key, zone := range zones {
+		limit := exceptionLimit
+		if _, isBelow := c.zones[key]; isBelow {
+			limit *= ownZoneExceptionFactor
+			sections = append(sections, section{sectionKey{sectionRecords, key}, encodeRecords(zone.selectSample(sampleSize, offset), false)})
+		}
+		exceptions, omitted := truncateExceptions(zone.exceptions, limit, offset)
 		sections = append(sections,
 			section{sectionKey{sectionTotals, key}, encodeTotals(zone.totals, zone.isLive)},
-			section{sectionKey{sectionExceptions, key}, encodeExceptions(zone.defaultStatus, selectWindow(zone.exceptions, exceptionLimit, c.seed))})
-		if _, isBelow := c.zones[key]; isBelow {
-			sample := zone.selectSample(sampleSize, computeSampleOffset(c.seed, now))
-			sections = append(sections, section{sectionKey{sectionRecords, key}, encodeRecords(sample, false)})
-		}
+			section{sectionKey{sectionExceptions, key}, encodeExceptions(zone.defaultStatus, exceptions, omitted)})
 	}
 	return sections
 }

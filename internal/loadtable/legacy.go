@@ -111,7 +111,7 @@ func (s *legacyState) mergeSummary(zone zoneKey, message []byte, now time.Time) 
 	for index, number := range []*int{&totals.JoinRoom, &totals.SessionRoom, &totals.HealthyCount, &totals.OpenCount, new(int), &totals.SlowCount} {
 		*number = int(int32(binary.BigEndian.Uint32(message[8+4*index:])))
 	}
-	summary.defaultStatus, summary.exceptions = (&reader{rest: message[legacySummaryHeaderSize-1:]}).readExceptions()
+	summary.defaultStatus, summary.exceptions = status(message[legacySummaryHeaderSize-1]), (&reader{rest: message[legacySummaryHeaderSize:]}).readExceptions()
 	s.summaries[zone] = summary
 	return totals.HealthyCount != stored.totals.HealthyCount
 }

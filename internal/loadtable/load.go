@@ -159,12 +159,20 @@ func (t Totals) scale(healthyCount int) Totals {
 	return t
 }
 
-// getCommonStatus returns the flags that most of the healthy edges have.
-func (t Totals) getCommonStatus() status {
-	isCommon := func(count int) bool { return 2*count > t.HealthyCount }
-	return statusHealthy | statusSessionRoom.selectIf(isCommon(t.SessionOpenCount)) |
-		statusJoinRoom.selectIf(isCommon(t.OpenCount)) | statusSlow.selectIf(isCommon(t.SlowCount))
+// chooseDefaultStatus returns the flags that most of the healthy edges have. If the exceptions to those might not fit in a
+// summary, it returns a status without room, because a viewer who is sent to a full edge may run out of redirects.
+func (t Totals) chooseDefaultStatus() status {
+	common, exceptionCount := statusHealthy, 0
+	for flag, count := range map[status]int{statusSessionRoom: t.SessionOpenCount, statusJoinRoom: t.OpenCount, statusSlow: t.SlowCount} {
+		common, exceptionCount = common|flag.selectIf(2*count > t.HealthyCount), max(exceptionCount, min(count, t.HealthyCount-count))
+	}
+	if exceptionCount > maxExceptionCount {
+		return common.removeRoom()
+	}
+	return common
 }
+
+func (s status) removeRoom() status { return s &^ (statusSessionRoom | statusJoinRoom) }
 
 // Add adds the edges of other.
 func (t *Totals) Add(other Totals) { t.add(other, 1) }

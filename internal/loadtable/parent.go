@@ -117,7 +117,7 @@ func (p *Parent) BuildReport(now time.Time) []byte {
 	var sections []section
 	for key, zone := range t.view.zones {
 		records := zone.belowRecords
-		if len(records) > MaxSampleSize && !t.needsAllRecords() {
+		if !t.needsAllRecords() {
 			records = zone.selectReportedRecords(computeSampleOffset(xxhash.Sum64String(p.name), now))
 		}
 		if len(records) > 0 {

@@ -307,6 +307,28 @@ func TestLastOpenEdgesOfALargeZoneAreKnownEverywhere(t *testing.T) {
 	}
 }
 
+func TestNoEdgeIsSaidToHaveRoomThatItLacks(t *testing.T) {
+	tree := newTestTree(config.TierSizes{Origins: 2, Shields: 4, Regionals: 16, Edges: 800}, 2)
+	for _, fullPercent := range []int{10, 30, 45, 60, 95, 5} {
+		for _, edge := range tree.edges {
+			edge.load.JoinRoom = min(int(edge.id>>8)%100/fullPercent, 1)
+		}
+		tree.Run(1500 * time.Millisecond)
+		for _, observer := range tree.edges[:20] {
+			view, openCounts := observer.table.GetView(tree.Now), map[string]int{}
+			for _, edge := range tree.edges {
+				load, _ := view.GetLoad(edge.id)
+				if openCounts[edge.zone] += load.JoinRoom; load.JoinRoom > edge.load.JoinRoom {
+					t.Fatalf("%d%% full: %s finds room on %s", fullPercent, observer.Name, edge.Name)
+				}
+			}
+			if min(openCounts["zone-0"], openCounts["zone-1"]) < 8 {
+				t.Fatalf("%d%% full: expected %s to know 8 open edges of each zone, got %v", fullPercent, observer.Name, openCounts)
+			}
+		}
+	}
+}
+
 func TestFailoverSendsNoMemberAgain(t *testing.T) {
 	tree := newTestTree(config.TierSizes{Origins: 2, Shields: 4, Regionals: 20, Edges: 1000}, 2)
 	edge := tree.edges[0]
@@ -341,8 +363,8 @@ func TestTrafficDoesNotGrowWithTheEdges(t *testing.T) {
 				sent[node.Height], received[node.Height] = max(sent[node.Height], node.SentBytes/seconds), max(received[node.Height], node.ReceivedBytes/seconds)
 			}
 			t.Logf("result: %d edges, isAlmostFull %t: most bytes a second from the edges upwards: sent %v, received %v", edgeCount, isAlmostFull, sent, received)
-			if received[0] > 2000 || sent[1] > 90_000 || received[3] > 20*4*(128+32)*25 {
-				t.Error("expected at most 2 kB/s to an edge, 90 kB/s from a regional, and 160 records from each shield in each interval")
+			if received[0] > 2400 || sent[1] > 115_000 || received[3] > 20*4*(128+32)*25 {
+				t.Error("expected at most 2.4 kB/s to an edge, 115 kB/s from a regional, and 160 records from each shield in each interval")
 			}
 		}
 	}

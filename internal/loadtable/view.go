@@ -68,7 +68,7 @@ func (v *View) IterateExceptions(zone string) iter.Seq2[EdgeID, Load] {
 }
 
 // GetLoad returns the usable load of the edge with id. IsHealthy is always exact. Unless isExact, each room is 1 if the edge
-// probably has any, and the other numbers are 0.
+// is known to have any, and the other numbers are 0.
 func (v *View) GetLoad(id EdgeID) (load Load, isExact bool) {
 	found := v.members.find(id)
 	if !found.exists() {

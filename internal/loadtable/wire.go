@@ -40,7 +40,7 @@ type sectionKind byte
 const (
 	// sectionTotals has zoneFigures.isLive and the totals.
 	sectionTotals sectionKind = iota
-	// sectionExceptions has the default status, and an ID and a status for each exception.
+	// sectionExceptions has the default status, the omitted range, and an ID and a status for each exception.
 	sectionExceptions
 	// sectionRecords has an ID, a version, a status and the numbers for each record.
 	sectionRecords
@@ -175,8 +175,9 @@ func encodeTotals(totals Totals, isLive bool) []byte {
 	return content
 }
 
-func encodeExceptions(defaultStatus status, exceptions []exception) []byte {
-	content := append(make([]byte, 0, 1+exceptionSize*len(exceptions)), byte(defaultStatus))
+func encodeExceptions(defaultStatus status, exceptions []exception, omitted idRange) []byte {
+	content := append(make([]byte, 0, 16+exceptionSize*len(exceptions)), byte(defaultStatus))
+	content = binary.AppendUvarint(binary.AppendUvarint(content, uint64(omitted.first)), uint64(omitted.length))
 	for _, listed := range exceptions {
 		content = append(binary.BigEndian.AppendUint32(content, uint32(listed.id)), byte(listed.status))
 	}
@@ -208,7 +209,10 @@ func (r *reader) readSections(zones map[zoneKey]zoneFigures) {
 		case sectionTotals:
 			figures.hasTotals, figures.isLive, figures.totals = content.readTotals()
 		case sectionExceptions:
-			figures.defaultStatus, figures.exceptions = content.readExceptions()
+			if figures.defaultStatus, figures.omitted = 0, (idRange{}); len(content.rest) > 0 {
+				figures.defaultStatus, figures.omitted = status(content.readByte()), idRange{EdgeID(content.readUvarint()), EdgeID(content.readUvarint())}
+			}
+			figures.exceptions = content.readExceptions()
 		case sectionRecords:
 			figures.records = content.readRecords()
 		}
@@ -234,15 +238,12 @@ func (r *reader) readTotals() (exists, isLive bool, totals Totals) {
 	return true, isLive, totals
 }
 
-func (r *reader) readExceptions() (defaultStatus status, exceptions []exception) {
-	if len(r.rest) == 0 {
-		return 0, nil
-	}
-	for defaultStatus = status(r.readByte()); len(r.rest) > 0; {
+func (r *reader) readExceptions() (exceptions []exception) {
+	for len(r.rest) > 0 {
 		exceptions = append(exceptions, exception{EdgeID(r.readUint32()), status(r.readByte())})
 	}
 	slices.SortFunc(exceptions, compareExceptionIDs)
-	return defaultStatus, exceptions
+	return exceptions
 }
 
 func (r *reader) readRecords() (records []Record) {

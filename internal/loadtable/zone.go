@@ -22,6 +22,23 @@ type exception struct {
 
 func compareExceptionIDs(a, b exception) int { return cmp.Compare(a.id, b.id) }
 
+// idRange holds length IDs from first on, and wraps around.
+type idRange struct{ first, length EdgeID }
+
+func (r idRange) contains(id EdgeID) bool { return id-r.first < r.length }
+
+// truncateExceptions returns count consecutive elements of exceptions, and the range of the others. The status
+// of every edge outside that range stays exact.
+func truncateExceptions(exceptions []exception, count int, offset uint64) (kept []exception, omitted idRange) {
+	if len(exceptions) <= count {
+		return exceptions, idRange{}
+	}
+	start := offset % uint64(len(exceptions))
+	rotated := slices.Concat(exceptions[start:], exceptions[:start])
+	first, last := rotated[count].id, rotated[len(rotated)-1].id
+	return rotated[:count], idRange{first, last - first + 1}
+}
+
 // zoneFigures is what one node tells another about a zone. Its slices are immutable.
 type zoneFigures struct {
 	hasTotals bool
@@ -31,13 +48,18 @@ type zoneFigures struct {
 	// defaultStatus applies to each healthy member that is not in exceptions, which are sorted by ID.
 	defaultStatus status
 	exceptions    []exception
-	records       []Record
+	// omitted covers the exceptions that did not fit in an edge's digest.
+	omitted idRange
+	records []Record
 }
 
 // getStatus returns the status that f implies for the edge with id.
 func (f *zoneFigures) getStatus(id EdgeID) status {
 	if index, exists := slices.BinarySearchFunc(f.exceptions, exception{id: id}, compareExceptionIDs); exists {
 		return f.exceptions[index].status
+	}
+	if f.omitted.contains(id) {
+		return f.defaultStatus.removeRoom()
 	}
 	return f.defaultStatus
 }
@@ -94,14 +116,20 @@ func (z *zoneState) summarize(inherited zoneFigures, healthyCount int, members *
 	// Without live totals, a sample from below is better than old figures.
 	if isSampled := len(z.belowRecords) >= minSampleSize; !z.isComplete && inherited.hasTotals && (inherited.isLive || !isSampled) {
 		z.totals, z.defaultStatus, z.exceptions = inherited.totals, inherited.defaultStatus, inherited.exceptions
+		z.omitted = inherited.omitted
 		z.totals = z.totals.scale(min(healthyCount, z.totals.HealthyCount)) // An edge that has just started has an unknown load.
 		return
 	}
 	if !z.isComplete && z.ownedTotals.HealthyCount > totals.HealthyCount {
 		totals = z.ownedTotals
 	}
-	z.totals, z.defaultStatus = totals.scale(healthyCount), totals.getCommonStatus()
-	for _, record := range selectExceptions(z.records, z.defaultStatus) {
+	z.totals, z.defaultStatus = totals.scale(healthyCount), totals.chooseDefaultStatus()
+	selected := selectExceptions(z.records, z.defaultStatus)
+	if len(selected) == maxExceptionCount { // Edges that differ in different flags may have filled the list together.
+		z.defaultStatus = z.defaultStatus.removeRoom()
+		selected = selectExceptions(z.records, z.defaultStatus)
+	}
+	for _, record := range selected {
 		z.exceptions = append(z.exceptions, exception{record.ID, record.getStatus()})
 	}
 	slices.SortFunc(z.exceptions, compareExceptionIDs)
@@ -133,7 +161,7 @@ func selectWindow[Element any](ring []Element, count int, offset uint64) []Eleme
 
 // selectReportedRecords returns the records for a parent: the exceptions, and a sample for its other children.
 func (z *zoneState) selectReportedRecords(offset uint64) []Record {
-	if len(z.belowRecords) <= MaxSampleSize {
+	if len(z.belowRecords) <= MaxSampleSize+maxExceptionCount {
 		return z.belowRecords
 	}
 	return keepNewestRecords(slices.Concat(selectWindow(z.belowRecords, MaxSampleSize, offset), selectExceptions(z.belowRecords, z.defaultStatus)))

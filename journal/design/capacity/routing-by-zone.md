@@ -1,6 +1,6 @@
 # Routing by zone, without held slots
 
-> Loads stay in their zone, one summary leaves it, and no slot is held. No refusal at 200,000 joins a second until 99.9% full (simulated). Its rules for late edges are **superseded** by arrival-rates.
+> Loads stay in their zone, one summary leaves it, and no slot is held. No refusal at 200,000 joins a second until 99.9% full (simulated). Its rules for late edges are **superseded** by arrival-rates. Its transport of reports is **superseded** by merged-reports.
 
 This supersedes [routing-loads](routing-loads.md), the held slots of [routing-joins](routing-joins.md), and the cut-off rule of [routing-lag](routing-lag.md).
 

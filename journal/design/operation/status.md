@@ -1,6 +1,6 @@
 # Status of 974 nodes
 
-> Ask the top tiers in parallel. One 800 ms timeout covers 974 nodes.
+> Ask the top tiers in parallel. One 800 ms timeout covers 974 nodes. The summaries that every node sent to the origins are **superseded** by tree-queries.
 
 **Problem.** An operator needs the whole tree within a second, also when nodes hang. Admin ports are on loopback.
 

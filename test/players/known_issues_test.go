@@ -12,8 +12,12 @@ import (
 	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
-// maxShakaTimeoutFreeze covers Shaka Player's default timeout of 10 s and the delay of its retry.
-const maxShakaTimeoutFreeze = 12 * time.Second
+const (
+	// maxShakaTimeoutDelay covers Shaka Player's default timeout of 10 s for a reload that it sends up to a segment after the fault.
+	maxShakaTimeoutDelay = 11500 * time.Millisecond
+	// maxShakaRetryFreeze covers its random delay of up to 1.5 s before the retry, and the load from the backup.
+	maxShakaRetryFreeze = 2 * time.Second
+)
 
 // Without a watchdog, the paused edge stays silent like a lost machine that has no neighbor.
 func TestDefaultShakaLeavesASilentEdgeInTime(t *testing.T) {
@@ -25,7 +29,8 @@ func TestDefaultShakaLeavesASilentEdgeInTime(t *testing.T) {
 	waitUntilPlaying(t, viewers)
 	// A player that stalled before the fault has enough buffer to stay within the limit.
 	violation := viewers[0].checkPlayback(faultTime, time.Now(), computeMaxFreeze(promisedDelay))
-	testutil.ExpectIntermittentFailure(t, "K24", violation, boundByFreeze(t, viewers[0], faultTime, maxShakaTimeoutFreeze))
+	timeoutDelay := min(max(viewers[0].getLastFailedRequest(live.home.URL+"/").failedAt.Sub(faultTime), 0), maxShakaTimeoutDelay)
+	testutil.ExpectIntermittentFailure(t, "K24", violation, boundByFreeze(t, viewers[0], faultTime, timeoutDelay+maxShakaRetryFreeze))
 }
 
 // Shaka Player bans the backup for 60 s after an error there, and then has only its default pathway, the failed home edge.

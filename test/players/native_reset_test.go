@@ -24,7 +24,7 @@ const (
 // checkEndAtSegmentReset returns an error only for N333: Chromium's native player ended with a parse error directly after the reset of
 // a segment's request within its first block, and that request was in progress during a fault injected between faultStart and faultEnd.
 func checkEndAtSegmentReset(observed viewer, faultStart, faultEnd time.Time) error {
-	request, logEnd := observed.getLastFailedRequest(), observed.formatLog(2)
+	request, logEnd := observed.getLastFailedRequest(""), observed.formatLog(2)
 	_, isSegment := parseSegmentID(request.url)
 	wasInProgress := request.sentAt.Before(faultEnd) && request.failedAt.After(faultStart)
 	// The two lines come from separate subscriptions, so their order varies.

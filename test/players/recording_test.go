@@ -57,12 +57,11 @@ type browserRequest struct {
 type recording struct {
 	player player
 
-	mutex    sync.Mutex
-	samples  []positionSample
-	receipts []segmentReceipt
-	logLines []string
-	// lastFailedRequest is zero until a request has failed.
-	lastFailedRequest browserRequest
+	mutex          sync.Mutex
+	samples        []positionSample
+	receipts       []segmentReceipt
+	logLines       []string
+	failedRequests []browserRequest
 }
 
 func (r *recording) addSample(sample positionSample) {
@@ -115,13 +114,19 @@ func (r *recording) addFailedRequest(request browserRequest, errorText string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	request.errorText, request.failedAt = errorText, time.Now()
-	r.lastFailedRequest = request
+	r.failedRequests = append(r.failedRequests, request)
 }
 
-func (r *recording) getLastFailedRequest() browserRequest {
+// getLastFailedRequest returns the latest failed request whose URL starts with urlPrefix, or the zero value.
+func (r *recording) getLastFailedRequest(urlPrefix string) browserRequest {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.lastFailedRequest
+	for _, request := range slices.Backward(r.failedRequests) {
+		if strings.HasPrefix(request.url, urlPrefix) {
+			return request
+		}
+	}
+	return browserRequest{}
 }
 
 func (r *recording) logf(format string, arguments ...any) {

@@ -34,4 +34,7 @@ The player froze for 7.1 s in the test. Its reload is in progress at the silent 
 
 A start 13 s behind the live edge would hide the freeze, but the newest segment would still be over 6 s late, and every viewer would pay that latency.
 
-**Test.** `TestDefaultShakaLeavesASilentEdgeInTime` in `test/players`, expected to fail. It requires that playback resumes within 12 s.
+**Test.** `TestDefaultShakaLeavesASilentEdgeInTime` in `test/players`, expected to fail. It requires that the freeze exceeds the time until the player's last timeout by at most 2 s.
+
+The bound was a fixed 12 s until `measurePlayback` was corrected. Seven runs then measured 10.1 s five times, 10.3 s and 12.1 s. In the last, the fault caught a segment request,
+so the player sent its next reload to the silent edge 0.9 s later, and drew a retry delay of 1.4 s. The fixed bound had left out that reload.

@@ -13,9 +13,10 @@ const (
 	minDeadline = 250 * time.Millisecond
 	// deadlinesPerRecord divides a record's duration, so that a failure on each of three tiers costs less than one record.
 	deadlinesPerRecord = 4
-	// roundTripsPerDeadline covers a request and TCP's slow start. UDP has no slow start, so udpRoundTripsPerDeadline
-	// covers a request and two retransmissions, or the change to TCP.
-	roundTripsPerDeadline, udpRoundTripsPerDeadline = 5, 3
+	// roundTripsPerDeadline covers a request and TCP's slow start.
+	roundTripsPerDeadline = 5
+	// UDP has no slow start. Its deadline covers two retransmissions, or the silence before it changes to TCP.
+	udpRoundTripsPerDeadline, udpDeadlineMargin = 2, 75 * time.Millisecond
 	// schedulingDelaysPerDeadline covers the times that a record waits for a CPU on one hop. See journal/design/tree/failover-by-progress.md.
 	schedulingDelaysPerDeadline = 8
 	// maxSchedulingDelayRatio is how far the scheduling delays of equally busy machines differ.
@@ -44,7 +45,7 @@ func (p *Policy) computeDeadline(state *progress, backoff int) time.Duration {
 // getTransportDelay returns how long the link from a healthy parent may delay a record.
 func (p *parent) getTransportDelay() time.Duration {
 	if p.observation.UsesUDP {
-		return p.observation.RoundTripTime * udpRoundTripsPerDeadline
+		return p.observation.RoundTripTime*udpRoundTripsPerDeadline + udpDeadlineMargin
 	}
 	return p.observation.RoundTripTime * roundTripsPerDeadline
 }

@@ -176,7 +176,7 @@ func TestDeadlineGrowsWithRoundTripTimeAndOwnLateness(t *testing.T) {
 		},
 		"round trip on UDP": func(_ *harness, input Input) {
 			observation := input.Watches["a"]
-			observation.RoundTripTime, observation.UsesUDP = 333*time.Millisecond, true
+			observation.RoundTripTime, observation.UsesUDP = (time.Second-udpDeadlineMargin)/2, true
 			input.Watches["a"] = observation
 		},
 		"lateness": func(h *harness, _ Input) { h.lateness = 125 * time.Millisecond },

@@ -34,6 +34,8 @@ Three prototypes then changed the live fetches of an isolated stream. Each ran t
 
 The queue is therefore not the only cause. What else kept the small stream unavailable was not found.
 
+[Short turns on a slow link](../../design/tree/link-sharing.md) later fixed this for links without a proxy (`TestSmallStreamPlaysBesideOneThatExceedsTheLink`). The proxy's own buffers still hold seconds.
+
 **Tests.** `TestStreamThatTheLinkNeverCarriedDoesNotIsolateTheNode` and `TestOnlyStreamIsolatesTheNodeUnlessNoEdgeCanFetchIt` in `internal/failover`; `TestOversizedStreamIsALocalFaultOnlyWhileAnotherEdgeServesIt` and
 `TestOversizedStreamIsACommonFaultOnlyWhileTheOtherEdgesAreIsolatedForIt` in `internal/delivery`; `TestBacklogOfAnOversizedStreamDoesNotBlockTheBackfillOfAnother` in `internal/upstream`;
 `TestEdgesThatFollowOnlyAnOversizedStreamStayHealthy` in `test/faults` (long mode). `TestSmallStreamIsServedBehindTheQueueOfAnOversizedOne` there is expected to fail.

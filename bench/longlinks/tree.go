@@ -55,7 +55,8 @@ func (c *command) measureTree(ctx context.Context, directory string) error {
 		return err
 	}
 	sizes := config.TierSizes{Origins: c.NodesPerTier, Shields: c.NodesPerTier, Regionals: c.NodesPerTier, Edges: c.NodesPerTier}
-	if t.cluster, err = localcluster.Create(localcluster.Options{Binary: c.Binary, Directory: directory, Sizes: sizes, Configure: t.configureCluster}); err != nil {
+	options := localcluster.Options{Binary: c.Binary, Directory: directory, Sizes: sizes, Configure: t.configureCluster}
+	if t.cluster, err = localcluster.Create(options); err != nil {
 		return err
 	}
 	defer t.cluster.Close()
@@ -76,7 +77,9 @@ func (t *tree) startSource(ctx context.Context) error {
 	publisher, err := t.cluster.StartPublisher(ctx)
 	for stream, scale := range t.listStreams() {
 		if err == nil {
-			_, err = encoder.Start(encoder.Options{URL: publisher.URL + "/ingest", Streams: []string{stream}, BitrateScale: scale, PartDuration: t.PartDuration})
+			_, err = encoder.Start(encoder.Options{
+				URL: publisher.URL + "/ingest", Streams: []string{stream}, BitrateScale: scale, PartDuration: t.PartDuration,
+			})
 		}
 	}
 	return err

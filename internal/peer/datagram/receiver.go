@@ -162,7 +162,10 @@ func (r *receiver) buildAcknowledgement() acknowledgement {
 	built := acknowledgement{echo: r.echo, received: r.received}
 	for _, arriving := range r.trains {
 		endTransit := slices.Min(arriving.lastTransits[:min(arriving.inOrderCount, transitSampleCount)])
-		built.reports = append(built.reports, trainReport{arriving.train, arriving.packetCount, endTransit - arriving.minTransit, uint32(endTransit.Microseconds())})
+		built.reports = append(built.reports, trainReport{
+			train: arriving.train, packetCount: arriving.packetCount,
+			queueGrowth: endTransit - arriving.minTransit, endTransit: uint32(endTransit.Microseconds()),
+		})
 	}
 	r.acknowledgeAt = never
 	return built

@@ -181,7 +181,9 @@ func (s *sender) addToTrain(isCalibration bool, now time.Duration) frame {
 	hasPaused := now-max(s.trainSentAt, s.controller.getSendTime()) >= maxTrainGap
 	if len(s.trains) == 0 || !s.trains[len(s.trains)-1].isOpen(isCalibration, hasPaused, now) {
 		s.trainNumber++
-		s.trains = append(s.trains, &train{firstSentAt: now, followsPrevious: !hasPaused, isCalibration: isCalibration, report: trainReport{train: s.trainNumber}})
+		s.trains = append(s.trains, &train{
+			firstSentAt: now, followsPrevious: !hasPaused, isCalibration: isCalibration, report: trainReport{train: s.trainNumber},
+		})
 		if isCalibration {
 			s.remainingCalibrations--
 		}

@@ -39,7 +39,7 @@ of the time. But the minimum is nearly always sampled during a burst, and exactl
 This explanation comes from the algorithm and from the fix working; no packet trace confirmed it.
 
 No socket option disables the probe. Selecting another algorithm and then BBR again resets its state and keeps the window, so
-each connection does that at an idle moment every 4 s. The probe exists to drain a standing queue, which a flow that is idle
+each connection does that at an idle moment every 4 s ([not during loss recovery](long-links.md)). The probe exists to drain a standing queue, which a flow that is idle
 between bursts does not build.
 
 ## Store and forward, or cut-through

@@ -88,12 +88,16 @@ The origin must handle them in order, so a header names the previous request. On
 still wait for each other, since they are longer than any round trip. An origin of cf66230 ignores the header: a new publisher before old origins had no stall, and a p99 of 848 for parts.
 
 **The deadline of a hung parent** was five round trips, for TCP's slow start. At 160 ms the worst part then took 1,360 ms, and with three round trips 1,021 to 1,031. With one node of each tier hung at 250 ms and 3%, one viewer of parts
-still stalled in two of three runs. RESULT_DEADLINE
+still stalled in two of three runs. It is now two round trips and 75 ms, just above the silence before a change to TCP. On Xeon cores the worst part took 930 to 955 ms, and at 250 ms
+1,384 to 1,412 without a stall. Six runs with bursty loss had no false failover. A hang thus costs 3.7 round trips, and a crash one.
 
 ## Not solved
 
 - **When UDP is blocked during a stream, TCP starts cold.** With all four hops of 80 ms and 0.1% blocked at once, the worst delays were 782, 892 and 1,751. In the third run three nodes failed over and viewers of parts stalled.
-  At 160 ms and 1%, TCP alone stalls them, as it always did. Padding would warm TCP, at 3 MB for each connection.
+  Four clean hops of 160 ms took 2,974 once, without a failover. At 160 ms and 1%, TCP alone stalls them, as it always did. Padding would warm TCP, at 3 MB for each connection.
 - **A small `net.core.rmem_max` costs time.** With the 208 KiB of older kernels, one run at 80 ms and 3% had a p99 of 348 instead of 242. The packaged settings raise it.
+- **Before its upgrade, a tree with 160 ms and 1% has its old faults.** A rolling upgrade from cf66230 stalled nobody in two runs at 80 ms and 0.1%. One run at 160 ms and 1% had three stalls,
+  and a viewer who left a draining edge got a playlist that ended one segment earlier. The cause of that was not examined.
+- At 80 ms with 3% in bursts of five, the p99 is 354 to 430, which is above twice the limit.
 - On a link with less than about 30 ms of buffer, the search for more rate overflows it every few seconds. That raises the repair share to a quarter and costs some retransmissions.
 - The choice of UDP is made once per connection, from the round trip of its handshake. All measurements are emulated: no real long path, network card or NAT was tried.

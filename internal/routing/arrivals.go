@@ -39,7 +39,7 @@ func (c *recentCount) startPeriod() int {
 }
 
 // sentCounts holds the viewers that a router has sent within arrivalWindow. A client need not follow a redirect, so these counts
-// change where a join goes, and never refuse it.
+// take no edge's room.
 type sentCounts struct {
 	// byEdge is indexed by Edge.index, and joinsByZone by zone.index. The latter has only the joins that asked this edge first.
 	byEdge, joinsByZone []recentCount
@@ -87,11 +87,11 @@ func (r *Router) canSendSession(s *snapshot, edge *Edge, load Load, room, sender
 	return !load.IsSlow && r.isWithinShare(&s.sent.byEdge[edge.index], total, float64(senderCount))
 }
 
-// HasDrainTurn reports whether a draining edge moves the session with key yet. Edges that begin to drain together do not know
+// IsDrainMoveDue reports whether a draining edge moves the session with key yet. Edges that begin to drain together do not know
 // of each other, so each starts with what one edge like itself can take, and spreads the rest over drainDuration.
-func (r *Router) HasDrainTurn(key uint64, segmentDuration time.Duration, now time.Time) bool {
+func (r *Router) IsDrainMoveDue(key uint64, segmentDuration time.Duration, now time.Time) bool {
 	last := r.current.Load().lastHealthy
 	position := float64(key%uint64(max(last.Viewers, 1))) - float64(last.ArrivalRate)*arrivalWindow.Seconds()
-	// The session's next reload may follow its turn by segmentDuration.
+	// The session's next reload may follow its due time by segmentDuration.
 	return position/float64(max(last.Viewers, 1))*max(drainDuration-segmentDuration, 0).Seconds() <= now.Sub(last.at).Seconds()
 }

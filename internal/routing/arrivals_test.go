@@ -121,12 +121,12 @@ func TestDrainSpreadsALargeAudienceOverItsReloads(t *testing.T) {
 			n.setLoad(Load{}, "0")
 			actualCount := 0
 			for key := range uint64(viewerCount) {
-				if n.routers["0"].HasDrainTurn(key, segmentDuration, n.now) {
+				if n.routers["0"].IsDrainMoveDue(key, segmentDuration, n.now) {
 					actualCount++
 				}
 			}
 			if n.advanceTime(time.Second); actualCount != expectedCount {
-				t.Errorf("segments of %v, after %d s: expected the turn of %d sessions, got %d", segmentDuration, second, expectedCount, actualCount)
+				t.Errorf("segments of %v, after %d s: expected %d due sessions, got %d", segmentDuration, second, expectedCount, actualCount)
 			}
 		}
 	}

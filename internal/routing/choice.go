@@ -66,7 +66,7 @@ func (r *Router) chooseEdge(s *snapshot, z *zone, computePenalty func(*Edge, Loa
 		lists = lists[1:]
 	}
 	for _, edges := range lists {
-		candidateCount, flawlessCount := 0, 0
+		candidateCount, unpenalizedCount := 0, 0
 		for edge := range r.shuffleEdges(edges) {
 			edgePenalty := computePenalty(edge, s.estimateLoad(edge))
 			if edgePenalty >= penaltyIneligible {
@@ -76,9 +76,9 @@ func (r *Router) chooseEdge(s *snapshot, z *zone, computePenalty func(*Edge, Loa
 				best, bestPenalty = edge, edgePenalty
 			}
 			if candidateCount++; edgePenalty == 0 {
-				flawlessCount++
+				unpenalizedCount++
 			}
-			if flawlessCount == 2 || candidateCount == maxCandidateCount {
+			if unpenalizedCount == 2 || candidateCount == maxCandidateCount {
 				break
 			}
 		}

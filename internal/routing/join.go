@@ -71,20 +71,7 @@ func (r *Router) RouteJoin(join Join) JoinRoute {
 	if len(join.Via) > 0 && !hasOwnRoom && join.WaitTime < reportDelay {
 		return JoinRoute{RetryDelay: reportDelay - join.WaitTime + time.Duration(r.drawIndex(int(maxRetryJitter)))}
 	}
-	for _, z := range r.rankZones(s, func(z *zoneView) (rank, room int) {
-		if room = z.JoinRoom; z.zone == s.self.zone {
-			room = s.getZoneRoom(own)
-		}
-		switch {
-		case z.zone == s.self.zone && hasOwnRoom && len(join.Via) > 0: // Another edge has chosen this zone.
-			return math.MaxInt32, room
-		case !r.canSendJoin(s, z):
-			return rankAboveRate, room
-		case len(join.Via) == maxHopCount-1 && room < minLastHopRoom*len(z.edges):
-			return rankAboveRate + 1, room
-		}
-		return z.rankForJoin(join.ViewerZone), room
-	}) {
+	for _, z := range r.rankJoinZones(s, join, own, hasOwnRoom) {
 		target, _ := r.chooseEdge(s, z.zone, computeJoinPenalty)
 		if hasOwnRoom && z.zone == s.self.zone && (target == nil || s.isGoodChoice(own, target, join.Via)) {
 			target = s.self
@@ -110,6 +97,24 @@ func (r *Router) RouteJoin(join Join) JoinRoute {
 		return JoinRoute{Hop: s.sendViewer(target, join.Via)}
 	}
 	return JoinRoute{}
+}
+
+// rankJoinZones returns the zones with room, the best for join first. own is the load of this edge.
+func (r *Router) rankJoinZones(s *snapshot, join Join, own Load, hasOwnRoom bool) []zoneChoice {
+	return r.rankZones(s, func(z *zoneView) (rank, room int) {
+		if room = z.JoinRoom; z.zone == s.self.zone {
+			room = s.getZoneRoom(own)
+		}
+		switch {
+		case z.zone == s.self.zone && hasOwnRoom && len(join.Via) > 0: // Another edge has chosen this zone.
+			return math.MaxInt32, room
+		case !r.canSendJoin(s, z):
+			return rankAboveRate, room
+		case len(join.Via) == maxHopCount-1 && room < minLastHopRoom*len(z.edges):
+			return rankAboveRate + 1, room
+		}
+		return z.rankForJoin(join.ViewerZone), room
+	})
 }
 
 // computeJoinPenalty makes a slow edge the last choice. It looks empty because its viewers have had to leave.

@@ -178,7 +178,7 @@ func (e *edge) servePlaylist(v *viewer) {
 func (e *edge) redirectSession(v *viewer, described routing.Session, reload routing.Reload) bool {
 	reason := v.session.GetMoveReason()
 	isDisplaced := v.via != nil || described.HomeZone != e.self.ZoneID
-	if e.isDraining && (!v.session.IsActive() || e.router.HasDrainTurn(described.Key, e.segmentDuration, e.now)) {
+	if e.isDraining && (!v.session.IsActive() || e.router.IsDrainMoveDue(described.Key, e.segmentDuration, e.now)) {
 		reason = admission.MoveUnavailable
 	} else if reason == admission.MoveNone && isDisplaced && v.waitCount == 0 {
 		reason = admission.MoveDisplaced

@@ -35,10 +35,10 @@ func (s *Stage) describeReload(request *transport.Request, t *inbound.Target, no
 	return reload
 }
 
-// IsDrainingFor reports whether this edge drains, and it is the turn of the session of request, a reload.
+// IsDrainingFor reports whether this edge drains, and the move of the session of request, a reload, is due.
 func (s *Stage) IsDrainingFor(request *transport.Request, t *inbound.Target, now time.Time) bool {
 	return s.IsDraining() &&
-		(!t.Session.IsActive() || s.Router.HasDrainTurn(sessiontoken.ComputeKey(t.Token), s.describeReload(request, t, now).SegmentDuration, now))
+		(!t.Session.IsActive() || s.Router.IsDrainMoveDue(sessiontoken.ComputeKey(t.Token), s.describeReload(request, t, now).SegmentDuration, now))
 }
 
 // findMoveReason returns why the session of request should continue on another edge.

@@ -26,6 +26,7 @@ An edge reports the arrivals a second that its spare budget pays for. The diffic
 | Return | All edges outside the zone | The same |
 
 One counter for each target covers the last 250 to 500 ms. One function then chooses a target by penalties, in place of nested lists of filters.
+A return by content steering is not counted: its target answers the steering request, so that handshake is paid already.
 
 ## What each change gains alone
 
@@ -80,4 +81,4 @@ With the 5 s, 41 of 504 moved.
 ## Size
 
 The aim was clearly less code, and **it is a miss.** The policy's files in `internal/routing`, without the reports' transport, the locator, the IDs and `Via`, had 1,419 lines and have 1,480.
-The deleted rules paid for the rates, the drain's turns and the estimates for edges outside the sample. Returns, placements, isolation and the reserve of unequal edges are a third of the lines, and each has a test from a real failure.
+The deleted rules paid for the rates, the drain's schedule and the estimates for edges outside the sample. Returns, placements, isolation and the reserve of unequal edges are a third of the lines, and each has a test from a real failure.

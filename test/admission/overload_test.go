@@ -18,7 +18,8 @@ import (
 	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
-var timeoutPattern = regexp.MustCompile(`timeout|timed out|deadline exceeded`)
+// timeoutPattern also matches a connection that the edge has closed because its handshake had waited too long.
+var timeoutPattern = regexp.MustCompile(`timeout|timed out|deadline exceeded|connection reset by peer`)
 
 // overloadScenario is one behaviour of an audience that is three times too large.
 type overloadScenario struct {

@@ -1,6 +1,6 @@
 # K17: a surge behind a proxy stalled watching viewers
 
-**Partly fixed.** It comes from [hidden-bottlenecks](../../design/capacity/hidden-bottlenecks.md) and [traffic-shaper](../../design/capacity/traffic-shaper.md). An independent tester, a model, repeated it: 140 viewers joined through
+**Partly fixed.** [proven-rate](../../design/capacity/proven-rate.md) has since replaced the rules below, and `TestProbeOfMixedPlayersBehindASmallProxyStallsNobody` shows the open part. It comes from [hidden-bottlenecks](../../design/capacity/hidden-bottlenecks.md) and [traffic-shaper](../../design/capacity/traffic-shaper.md). An independent tester, a model, repeated it: 140 viewers joined through
 HAProxy at 100 Mbit/s, none was refused, and the 10 earlier viewers stalled for 12 to 20 s.
 
 **Cause.** An edge without a measurement assumed that it had no limit. Behind a proxy, the first measurement was that of viewers who had already fallen behind.
@@ -57,7 +57,7 @@ The machine was shared, and these were not traced.
 
 ## Probes
 
-Evenly spread polls leave a link without a queue until it is full, so no passive rule can warn in time. The edge now [creates a burst](../../../docs/admission.md#probes-behind-a-proxy) by delaying one playlist of each viewer.
+Evenly spread polls leave a link without a queue until it is full, so no passive rule can warn in time. The edge now [creates a burst](../../../docs/admission.md#behind-a-proxy) by delaying one playlist of each viewer.
 It delays the playlist and not the segment, which would lower the player's estimate of its bandwidth. From each timed download it computes what a fair link carried meanwhile, and takes the median.
 In the traces of a simulated proxy for 200 viewers, that was mostly within 10% of the capacity.
 
@@ -109,4 +109,4 @@ A first version counted every download of over half of a part's duration. Behind
 **Open.** hls.js requests no preload hints, and a probe cannot delay its parts. Admitting only what is proven would give it whole segments behind every proxy without a limit, and on loopback, so that was not done.
 A burst of a few downloads can still overstate a small proxy, as in the table. Only `segrelay load` was run against a proxy with parts.
 
-**Tests.** `TestOverloadOfASmallProxyStallsNoPlayerThatPolls` and `TestPreloadHintsShowAProxyThatFillsUp` in `internal/session`. `TestOverstatedProbeOfASmallProxyStallsNobody` shows the open part.
+**Tests.** `TestOverloadOfASmallProxyStallsNoPlayerThatPolls` and `TestPreloadHintsShowAProxyThatFillsUp` in `internal/session`.

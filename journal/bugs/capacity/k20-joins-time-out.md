@@ -1,6 +1,6 @@
 # K20: joins time out on a full CPU instead of getting 503
 
-**Open.** It comes from [join-surge](../../design/transport/join-surge.md). With TLS on a third of a core and 150 joins a second, `TestHouseholdOverload` had no timeout in four runs, and 834 to 1,230 of 1,800 viewers had one in three
+**Partly fixed:** a client's first connection is now [closed after 0.9 s](../../design/capacity/budget-model.md#handshakes), and only its retry can time out. It comes from [join-surge](../../design/transport/join-surge.md). With TLS on a third of a core and 150 joins a second, `TestHouseholdOverload` had no timeout in four runs, and 834 to 1,230 of 1,800 viewers had one in three
 runs on a busier machine. No watching viewer stalled outside an encoder outage. Four later runs had no timeout.
 
 **Cause.** A 503 can only follow a TLS handshake, which costs as much CPU as a viewer uses in 2 s. Joins that arrive faster than the spare CPU can shake hands must wait, or take the CPU from watching viewers.

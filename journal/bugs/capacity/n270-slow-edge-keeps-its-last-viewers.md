@@ -1,6 +1,6 @@
 # N270: an edge whose link had collapsed kept its last nine viewers
 
-**Partly fixed. Found by** an independent tester, which is a model. Release ea79850 has it too.
+**Fixed** for three or more viewers. **Found by** an independent tester, which is a model. Release ea79850 has it too.
 
 **Symptom.** 40 adaptive viewers watched on an edge whose link fell to 600 kbit/s, beside two empty edges. Six to nine stayed, and fell over 30 s behind.
 
@@ -10,7 +10,7 @@
 
 A first attempt only let a present lateness continue. It ended while most sessions were inactive during their long downloads, and five to eight stayed.
 
-**Open.** The edge needs four connections with waiting packets to find a queue in its interface, which probably explains the last three viewers. An edge that has under ten viewers at the fault is still never late.
-No fix was tried for either, for lack of time.
+**Second fix.** The edge needs four connections with waiting packets to find a queue in its interface. Three viewers whose [downloads](../../design/capacity/proven-rate.md) keep outlasting
+their segments now suffice, if there are other edges. That was checked only in the simulation. One or two viewers look like one household with a bad line, and stay.
 
-**Tests.** `TestLateEdgeMovesItsLastViewersToo` in `internal/delivery`. `TestEdgeWithUnderTenViewersMovesThemWhenItsLinkCollapses` in `internal/session` shows the open part.
+**Tests.** `TestLateEdgeMovesItsLastViewersToo` in `internal/delivery`. `TestEdgeWithUnderTenViewersMovesThemWhenItsLinkCollapses` in `internal/session`.

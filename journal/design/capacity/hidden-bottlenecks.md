@@ -1,6 +1,6 @@
 # Tell a shared bottleneck from the viewers' own lines
 
-> Find a full link by its constant rate, and a full proxy by the lines that it slows. No refusal on slow lines, against about 800. A surge on a traffic shaper or a proxy still stalls viewers.
+> Find a full link by its constant rate, and a full proxy by the lines that it slows. No refusal on slow lines, against about 800. A surge on a traffic shaper or a proxy still stalls viewers. Its rule for a proxy is **Superseded** by proven-rate.
 
 **Problem.** After [lateness.md](lateness.md), an edge at 48% refused joins in 11 of 60 runs, and a surge behind a full proxy stalled without end. The queue of a provider's
 traffic shaper had only been imitated, by disabling the local evidence. "Slow readers" had always been clients that read slowly, and never slow lines.

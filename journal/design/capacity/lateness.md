@@ -1,6 +1,6 @@
 # Admit at once, and act on lateness
 
-> Admit at once, fill 73%, and move viewers when a backlog grows. Half the constants, and startup p99 0.4 s instead of 2 to 10 s with slow readers. A surge behind a proxy is no longer held back.
+> Admit at once, fill 73%, and move viewers when a backlog grows. Half the constants, and startup p99 0.4 s instead of 2 to 10 s with slow readers. A surge behind a proxy is no longer held back. Its estimate of the CPU is **Superseded** by budget-model.
 
 This replaces the estimators of [reservations.md](reservations.md) and the withheld byte of [restart-after-pause.md](restart-after-pause.md).
 

@@ -1,6 +1,6 @@
 # Leaving an edge that has lost most of its CPU
 
-> Reloads are answered as fast as their segments can be sent. A loss of 75% of the CPU costs 0 to 2 stall seconds instead of 1 to 309. Its rules for moves are **superseded** by arrival-rates.
+> Reloads are answered as fast as their segments can be sent. A loss of 75% of the CPU costs 0 to 2 stall seconds instead of 1 to 309. Its rules for moves are **superseded** by arrival-rates and budget-model.
 
 This continues [lateness](lateness.md) and [routing-by-zone](routing-by-zone.md), in which a loss of 75% of the CPU stalled viewers for up to 868 s.
 

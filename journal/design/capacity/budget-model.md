@@ -1,0 +1,58 @@
+# One budget, and one decision
+
+> Price bytes, requests and connections, and shed only what exceeds the present budget. An edge of phones that lost 65% of its CPU moved 24% of them without a stall, where it used to move all.
+
+This replaces the CPU's estimators of [lateness](lateness.md) and the rules for which viewers move in [slow-edge](slow-edge.md). [proven-rate](proven-rate.md) has the part behind a proxy,
+and [arrival-rates](arrival-rates.md) what the other edges do with the result. [The manual](../../../docs/admission.md#the-model) states the model.
+
+**Problem.** A half-full edge that lost 60% of its CPU for 8 s moved all of its 7,000 viewers, in 3 of 3 runs. Joins had no price, so edges reported 17 to 40% while their machines were 90% busy.
+
+**Wrong guess:** the cause was believed to be the rule that moved every viewer who lacked two segments. That rule added to it, but the selection itself never ended. It subtracted only a moved viewer's bytes,
+because most players ask the original edge again after a redirect. Requests are 58% of a phone's work, so no number of moves reached the target. The edge now counts the repeated redirects that really occur.
+
+## The decision
+
+`admission.Decide` takes the measurements and its previous result. The lag only starts the shedding. The amount follows from the load that remains and the present budget, and is computed anew at each tick.
+So the moves end when enough viewers have left or the fault has ended, however far behind the others still are.
+
+| Question | Choice | Why |
+|---|---|---|
+| What a request costs | The sessions' time, less their bytes at the cost of large writes | A fixed 32 KiB needed a correction for still pictures. This is exact at the measured mix |
+| Slow readers | They count with the requests that they omit | Dividing by all reserved requests was simpler. It lowered the cost by 8% in the first 2 s of each encoder outage |
+| The present speed | The last 0.5 s of work, in which one tick counts as at most 125 ms | The old rule took the rate of one backlog, so a pause of the machine looked like a lasting loss. It also froze that rate while the edge was late |
+| When the edge is late | A lag of 250 ms above 96% | At 150 ms, a loss of 64% for half a second began to move viewers whose buffers covered it |
+| A backlog that stands | Late after 3 s above 93% | The fleet's simulation kept an edge at 97% for good, with delays of 3 s and no growing lag |
+| Who moves | Whole segments before parts, the newest first | Their buffers cover the handshake |
+
+The proposed order of remedies had step-downs before moves. I reversed it: a 410 makes players avoid the variant afterwards, saves only a third of a phone's cost, and the tests require none while other edges have room.
+Fewer reloads need no mechanism, because a viewer who is behind fetches several segments for each. Taking parts away from a playing viewer would stall it, and was not built.
+Rewind and backfill can draw on the spare share from which `computeArrivalRate` starts, as a class below `ClassCatchingUp`.
+
+## Two livelocks
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Most of 42,000 joins were neither served nor refused | Joins were confirmed on a clock that stood still while the handshake queue grew | The real clock |
+| 24 of 500 clients with a timeout of 1.5 s got into an idle edge | Joins waited 3 s for proof, and a reload right after a fast download proved nothing | 0.9 s, and that reload counts: 500 of 500 |
+
+The shorter wait alone refused 334 to 813 of 1,300 simulated joins from distant lines. TCP shows their link within a second, so those are now admitted when the wait ends.
+
+## Handshakes
+
+| Rule for a handshake that has waited 0.9 s | 7,500 joins for parts at 1,000 a second, one core |
+|---|---|
+| It waits (cf66230) | 3,169 admitted, no stall, startup p99 4.9 s; one run |
+| It is closed | 44,000 to 67,000 closed connections, and 885, 0 and 876 viewers stalled; three runs on a slower host |
+| **Only a client's first one is closed** | 3,179 admitted, 5,354 closed, no stall, startup p99 9.5 s; one run |
+
+The load generator retries at once, and each accept and close costs CPU that no scheduler controls. Closing gives a client a prompt answer, and costs the admitted ones a later start.
+
+On ten real edges, the viewers of a failed edge waited 3.3 to 4 s for their handshakes at backups that were 43 to 68% busy. The scheduler treats every response as due within 1 s, so handshakes got 4% of a burst.
+An arriving viewer looks like a join until its request is read, but they come together. While a quarter of the new connections turn out to have a session, handshakes are not closed, and have the weight of playing viewers.
+
+## Reservations and connections
+
+A session whose player has closed its connection now ends after 1.5 segments instead of 4 s. Ending it at once would be wrong: many clients open a connection for each request, and would come back through the reserve, past the join limit.
+For the same reason an answered join keeps its 4 s.
+
+RESULTS

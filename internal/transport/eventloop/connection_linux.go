@@ -134,8 +134,8 @@ func setProtocol[T any, P interface {
 func (c *connection) handleEvents(events uint32) {
 	// A client that only closes its sending side does so right after its request.
 	hasTimedOut := events&unix.EPOLLRDHUP != 0 && !c.hasPeerClosed && c.hasOverdueJoin()
-	if events&(unix.EPOLLERR|unix.EPOLLRDHUP|unix.EPOLLHUP) != 0 && c.session != nil && !c.isClosing {
-		c.session.ObserveDisconnection()
+	if events&(unix.EPOLLERR|unix.EPOLLRDHUP|unix.EPOLLHUP) != 0 {
+		c.reportDisconnection()
 	}
 	if events&unix.EPOLLERR != 0 || hasTimedOut {
 		c.close()
@@ -152,6 +152,13 @@ func (c *connection) handleEvents(events uint32) {
 	}
 	c.isWritable = c.isWritable || events&unix.EPOLLOUT != 0
 	c.schedule()
+}
+
+// reportDisconnection takes the peer's end of the connection.
+func (c *connection) reportDisconnection() {
+	if c.session != nil && !c.isClosing {
+		c.session.ObserveDisconnection()
+	}
 }
 
 // hasOverdueJoin reports whether the request of a client without a session has been unread for LongWaitTime.

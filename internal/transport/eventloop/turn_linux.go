@@ -93,6 +93,7 @@ func (c *connection) advance() error {
 	}
 	for round := 0; round == 0 || round < roundsPerTurn && c.canReceive(); round++ {
 		if err := c.receiveMessages(); err == io.EOF {
+			c.reportDisconnection() // TLS signals the end before the socket does.
 			return c.startClosing()
 		} else if err != nil {
 			return err

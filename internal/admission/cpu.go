@@ -17,6 +17,8 @@ const (
 	startupBusyTime, startupFactor = 600 * time.Millisecond, 1.3
 	// The CPU's speed is that of its last speedBusyTime of work. One tick counts as at most maxSampleTime, so a pause changes little.
 	speedBusyTime, maxSampleTime = 500 * time.Millisecond, 2 * TickInterval
+	// That speed varies by a factor of speedError from one burst to the next.
+	speedError = 1.2
 	// Joins expect a shared CPU to return to its lowest speed of the last joinMemory, but not below minSpeedShare. Less is a fault.
 	joinMemory, minSpeedShare = 90 * time.Second, 0.75
 	// initialCosts.Connection counts as initialConnectionCount measurements.

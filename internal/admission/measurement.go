@@ -122,13 +122,16 @@ func (e *estimator) measureLag(demand Demand, receipts *byteLog, now time.Time) 
 
 // measureBudgets sets the budgets of m after a tick of length elapsed. It ignores the interface's speed for peers that may be on
 // this machine, and prefers a measurement to it, because an emulated adapter may be faster than it reports.
-func (e *estimator) measureBudgets(m *Measurements, audience Audience, elapsed time.Duration) {
+func (e *estimator) measureBudgets(m *Measurements, audience Audience, wasLate bool, elapsed time.Duration) {
 	costs, linkRate := e.cpu.computeCosts(), e.link.usual.getRate()
 	if math.IsInf(linkRate, 1) && audience.IsDistant {
 		linkRate = convertBitRate(m.Limits.InterfaceBitsPerSecond)
 	}
 	usualCores, presentCores := e.cpu.computeCores(costs, m.Limits.CPUQuota)
-	joinCores := min(e.cpu.limitJoinCores(usualCores, costs, m.Load.Watching, elapsed), presentCores)
+	joinCores := min(e.cpu.limitJoinCores(usualCores, costs, m.Load.Watching, elapsed), speedError*presentCores)
+	if hasBacklog := m.Lag >= slowLag || m.BacklogAge >= standingBacklogAge; !hasBacklog && !wasLate {
+		presentCores = usualCores // The viewers' buffers absorb the difference.
+	}
 	proxyRate, joinProxyRate := e.proxy.getLinkRates()
 	m.Budget, m.JoinBudget = Budget{presentCores, costs, min(linkRate, proxyRate)}, Budget{joinCores, costs, min(linkRate, joinProxyRate)}
 }
@@ -141,7 +144,7 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 	elapsed := e.addUsage(now, usage, audience, m.Load, &c.receipts)
 	m.Lag, m.OnTimeDuration = e.measureLag(m.Load.Watching, &c.receipts, now)
 	m.BacklogAge, m.HandshakeDelay = usage.BacklogAge, usage.HandshakeDelay
-	e.measureBudgets(&m, audience, elapsed)
+	e.measureBudgets(&m, audience, previous.WasLate, elapsed)
 
 	latest := &snapshot{Measurements: m, decision: Decide(previous, &m), proxy: e.proxy}
 	if rate := e.link.usual.getRate(); !math.IsInf(rate, 1) {

@@ -11,7 +11,7 @@ const (
 	// A join that requests nothing, or whose peer reads nothing, for unusedJoinTimeout holds back no other.
 	unusedJoinTimeout = 700 * time.Millisecond
 	// distantStartTime is the time within which TCP shows that the segments of distant viewers have filled the link.
-	distantStartTime = time.Second
+	distantStartTime = 450 * time.Millisecond
 )
 
 // pathShare is a session's part in Table.pathRate and Table.startingRate.

@@ -54,5 +54,3 @@ An arriving viewer looks like a join until its request is read, but they come to
 
 A session whose player has closed its connection now ends after 1.5 segments instead of 4 s. Ending it at once would be wrong: many clients open a connection for each request, and would come back through the reserve, past the join limit.
 For the same reason an answered join keeps its 4 s.
-
-RESULTS

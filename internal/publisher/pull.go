@@ -2,15 +2,19 @@ package publisher
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/ingest/hlspull"
 	"github.com/segrelay/segrelay/internal/ingest/hlspush"
+	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/sequencer"
 )
 
 // parsePulls returns the source of each pulled stream by name.
@@ -94,19 +98,44 @@ func (p *Publisher) isKnownStream(owner *stream) bool {
 // pullOutput implements hlspull.Output.
 type pullOutput struct{ *Input }
 
-func (o pullOutput) Upload(path string, data []byte) error {
-	input, err := o.stream.publisher.OpenInput(o.stream.name) // A panic replaces o.stream.
+func (o pullOutput) DescribeLadder(multivariant *playlist.Multivariant) error {
+	described, err := hlspush.DescribeMultivariant(o.stream.name, multivariant)
+	if err != nil {
+		return err
+	}
+	return o.AppendSegments("", "", described, nil)
+}
+
+func (o pullOutput) AppendSegments(path, runID string, described hlspush.Playlist, segments []hlspush.Segment) error {
+	publisher := o.stream.publisher
+	input, err := publisher.OpenInput(o.stream.name) // A panic replaces o.stream.
 	if err != nil {
 		return err
 	}
 	defer input.Close()
 	owner := input.stream
-	if err := owner.publisher.checkAllowed(owner.name); err != nil {
+	if err := publisher.checkAllowed(owner.name); err != nil {
 		return err
 	}
-	var upload hlspush.Upload
-	owner.update(func(now time.Time) { upload = owner.uploads.BeginUpload(path, now) })
-	return owner.publisher.completeUpload(input, upload, path, data, nil)
+	var sizeError error
+	segments = slices.DeleteFunc(slices.Clone(segments), func(next hlspush.Segment) bool {
+		if err := publisher.replicator.CheckSize(owner.name, int64(len(next.Body))); err != nil {
+			sizeError = errors.Join(sizeError, fmt.Errorf("segment %d of %s: %w", next.Number, path, err))
+			return true
+		}
+		if next.Body != nil {
+			publisher.metrics.uploads.Inc()
+			publisher.metrics.uploadedBytes.Add(float64(len(next.Body)))
+		}
+		return false
+	})
+	err = input.Update(func(_ *sequencer.Sequencer, now time.Time) error {
+		owner.hasInput.Store(true)
+		owner.beginUploadPresence()
+		return owner.uploads.AppendSegments(path, runID, described, segments, now)
+	})
+	owner.requestReceipts()
+	return errors.Join(sizeError, err)
 }
 
 func (o pullOutput) ReportProblem(message string) {

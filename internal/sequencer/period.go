@@ -17,6 +17,8 @@ type period struct {
 	start, end time.Duration
 	// discontinuities holds the period's start and then the encoder's own discontinuities, in ascending order.
 	discontinuities []discontinuity
+	// startsAtTag is true if its first media has the encoder's own discontinuity, which is then that of the period.
+	startsAtTag bool
 	// firstMSN is above every record of earlier periods. A track without a record or siblings starts there.
 	firstMSN uint64
 	replaced map[mediaType]replacedTracks
@@ -125,7 +127,7 @@ func (s *Sequencer) startPeriod(first *Media) {
 	s.clearEnd()
 	s.periodCount++
 	s.periods = appendBounded(s.periods, &period{
-		index: s.periodCount, run: run, start: first.Start, end: first.Start,
+		index: s.periodCount, run: run, start: first.Start, end: first.Start, startsAtTag: first.Discontinuity,
 		discontinuities: []discontinuity{{first.Start, sequence}}, firstMSN: s.unusedMSN, replaced: s.findReplacedTracks(),
 	}, historyLength)
 	s.chooseDateOrigin(first)

@@ -52,7 +52,7 @@ func (s *Sequencer) sealMedia(owner *track, media *Media, target *period, now ti
 func (t *track) computeDiscontinuitySequence(media *Media, target *period) uint64 {
 	if t.period == target && t.head.Kind == segment.KindMedia && !media.IsAbsent {
 		// Subtitles from before the start of their period have its number already, and the tag that started it adds none.
-		tagStartedPeriod := !t.mediaType.isAudioOrVideo() && (media.Start-target.start).Abs() < media.Duration/4
+		tagStartedPeriod := target.startsAtTag && !t.mediaType.isAudioOrVideo() && (media.Start-target.start).Abs() < media.Duration*3/4
 		if media.Discontinuity && !tagStartedPeriod {
 			return t.head.DiscontinuitySequence + 1
 		}
@@ -62,7 +62,7 @@ func (t *track) computeDiscontinuitySequence(media *Media, target *period) uint6
 	sequence := target.findDiscontinuity(media.getMidpoint()).sequence
 	if tolerance := media.Duration * 3 / 4; media.Discontinuity {
 		known := target.findDiscontinuity(media.Start + tolerance)
-		startsPeriod := t.period != target && known == target.discontinuities[0]
+		startsPeriod := t.period != target && target.startsAtTag && known == target.discontinuities[0]
 		if sequence = known.sequence; known.start < media.Start-tolerance && !startsPeriod {
 			sequence++
 		}

@@ -36,9 +36,9 @@ func TestHTTPSourceNeverReturnsFromHTTPS(t *testing.T) {
 	testutil.Must(t, err)
 	client := newGuard(source, []string{secure.Listener.Addr().String()})
 	client.transport = secure.Client().Transport.(*http.Transport)
-	listing := mirror{base: resolveURI(source, secure.URL+"/a.m3u8")}
+	listing := window{base: resolveURI(source, secure.URL+"/a.m3u8")}
 	for _, uri := range []string{"redirected.ts", plaintextURL} {
-		target := listing.buildFile("0", playlist.Part{URI: uri}).location
+		target := listing.locatePart(playlist.Part{URI: uri})
 		if _, err := client.fetch(t.Context(), target, time.Minute, 100); !errors.Is(err, errNotAllowed) {
 			t.Errorf("%s: expected a refusal, got %v", uri, err)
 		}
@@ -56,7 +56,7 @@ func TestReportsOmitTokens(t *testing.T) {
 			t.Errorf("expected the query to remain a query, got %s", request.RequestURI)
 		}
 	})
-	if log := startPull(t, "http://"+host+"/master.m3u8").waitForLog("720p/index.m3u8: status 404", "no preceding EXTINF", "a.m3u8="); strings.Contains(log, "secret") {
+	if log := startPull(t, "http://"+host+"/master.m3u8").waitForLog("720p/index.m3u8: status 404", "no preceding EXTINF", "100%25-0.ts: status 404", "moved.ts: ", "GET : "); strings.Contains(log, "secret") {
 		t.Fatalf("expected no token in:\n%s", log)
 	}
 }

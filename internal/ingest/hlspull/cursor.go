@@ -58,17 +58,13 @@ type cursor struct {
 	// nextMSN is the first segment that is not complete, and partCount the number of its parts that are.
 	nextMSN   uint64
 	partCount int
-	// extraStartCount is added to initialSegmentCount for the first playlist of a new stream that has waited for it.
-	extraStartCount uint64
-	// restartCount is part of the local paths, so that hlspush also sees each restart.
+	// restartCount numbers the runs from 1.
 	restartCount int
 	hasEnded     bool
 	// identities is keyed by MSN. It is nil before the first playlist.
 	identities map[uint64]identity
 	// checksums holds those of the segments that were fetched whole, by MSN.
 	checksums map[uint64]uint64
-	// fileNames holds the first name under which each listed segment appeared, so that a new session changes no local path.
-	fileNames map[uint64]string
 	// rangeMSNs and newestRange describe the newest segments of a playlist for which listByteRanges has a result.
 	rangeMSNs   map[byteRange]uint64
 	newestRange byteRange
@@ -82,15 +78,6 @@ func (c *cursor) forgetFileNames() {
 	}
 }
 
-// applyPlaylist moves the cursor into media, which has an entry, unless media is stale or repeats.
-func (c *cursor) applyPlaylist(media *playlist.Media) progress {
-	result := c.classifyPlaylist(media)
-	if result == progressContinues || result == progressRestarts {
-		c.moveInto(media, result == progressRestarts)
-	}
-	return result
-}
-
 func getEndMSN(media *playlist.Media) uint64 { return media.Entries[len(media.Entries)-1].MSN + 1 }
 
 func (c *cursor) moveInto(media *playlist.Media, hasRestarted bool) {
@@ -100,11 +87,11 @@ func (c *cursor) moveInto(media *playlist.Media, hasRestarted bool) {
 		if c.isResumed && !hasRestarted {
 			nextMSN = max(c.nextMSN, endMSN-min(endMSN, maxResumedCount))
 		} else if !hasRestarted {
-			nextMSN = max(c.nextMSN, nextMSN-min(nextMSN, c.extraStartCount)) // See follower.awaitsRestart.
+			nextMSN = max(c.nextMSN, nextMSN) // See follower.awaitsProgress.
 		}
 		*c = cursor{
 			nextMSN: nextMSN, restartCount: c.restartCount + 1,
-			identities: map[uint64]identity{}, checksums: map[uint64]uint64{}, fileNames: map[uint64]string{}, rangeMSNs: map[byteRange]uint64{},
+			identities: map[uint64]identity{}, checksums: map[uint64]uint64{}, rangeMSNs: map[byteRange]uint64{},
 		}
 	}
 	if c.nextMSN < firstMSN {
@@ -115,12 +102,6 @@ func (c *cursor) moveInto(media *playlist.Media, hasRestarted bool) {
 	}
 	maps.DeleteFunc(c.identities, func(msn uint64, _ identity) bool { return msn+maxIdentityCount < endMSN })
 	maps.DeleteFunc(c.checksums, func(msn, _ uint64) bool { return msn+maxChecksumCount < endMSN })
-	for _, entry := range media.Entries {
-		if _, isKnown := c.fileNames[entry.MSN]; !isKnown {
-			c.fileNames[entry.MSN] = getIdentity(entry).fileName
-		}
-	}
-	maps.DeleteFunc(c.fileNames, func(msn uint64, _ string) bool { return msn < firstMSN })
 	c.hasEnded = media.EndList
 }
 
@@ -143,3 +124,5 @@ func (c *cursor) classifyPlaylist(media *playlist.Media) progress {
 	}
 	return progressContinues
 }
+
+func (c *cursor) getPosition() position { return position{c.nextMSN, c.partCount} }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"path"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -28,7 +27,7 @@ const (
 	// retryInterval follows a failed request, and idlePollInterval a playlist that has stopped changing.
 	retryInterval    = 200 * time.Millisecond
 	idlePollInterval = time.Second
-	// backlogRetryTimeout applies to a segment that is fetched together with its successor, so that retryFailedFiles omits it.
+	// backlogRetryTimeout applies to a segment that is fetched together with its successor, whose arrival ends its retries.
 	backlogRetryTimeout = 4 * retryInterval
 )
 
@@ -51,45 +50,42 @@ type follower struct {
 	media     playlist.Media
 	text      []byte
 	changedAt time.Time
+	// polledAt is the last time at which the origin is known to have had that playlist.
+	polledAt time.Time
 	// advancedAt is when a playlist last had a new segment. regression is nil unless the last playlist went back.
 	advancedAt time.Time
 	regression *regression
-	// resources holds the local URIs of the uploaded keys and initialization sections that the last segment uses.
-	resources map[string]bool
-	copies    resourceCopies
-	hint      *prefetch
-	keys      keyHistory
-	// nextKey is the request of prefetchNextKey that has yet to be collected, or nil.
-	nextKey *prefetch
+	// queue holds the entries before the cursor, and the open one, that have yet to be appended.
+	queue     []*queuedSegment
+	resources resourceTable
+	hint      *request
+	// isDescribed is true once the output has had a playlist of the run, and isDescriptionDue until it has had media.
+	isDescribed, isDescriptionDue, hasSentEnd bool
+	// hasBuiltSegment is true once a complete segment has left the queue for the output.
+	hasBuiltSegment bool
+	// firstPosition is the end of the first playlist.
+	firstPosition position
 	// mustProveLiveness is true until a playlist has another segment than firstEnd. See awaitsProgress.
 	mustProveLiveness bool
 	firstEnd          *playlistEnd
-	// start is nil in a resumed stream, and after the first playlist was relayed. awaitedText is the last playlist of
-	// awaitsRestart, awaitedCount the number of its predecessors, and restartDeadline ends the wait for another.
-	start           *streamStart
-	awaitedText     []byte
-	awaitedCount    int
-	restartDeadline time.Time
-	// failedFiles holds the listed segments that could not be fetched, and that no fetched segment follows.
-	failedFiles []segmentFile
-	uploads     []queuedUpload
-	// listedCount is the number of entries in the last local playlist. See also chooseResourceVersion.
-	listedCount int
 }
 
 func (f *follower) run(ctx context.Context) {
 	target, canBlock := f.newestURL.Load(), false
 	for ctx.Err() == nil {
 		if f.isOmitted.Load() {
-			f.puller.reportError(ctx, f.runUploads(0))
+			f.puller.reportError(ctx, f.appendSegments(ctx, 0))
 			sleep(ctx, retryInterval)
 			target, canBlock = f.newestURL.Load(), false
 			continue
 		}
 		previous := f.cursor
-		err := cmp.Or(f.runUploads(0), f.reloadPlaylist(ctx, *target, canBlock))
+		err := f.reloadPlaylist(ctx, *target, canBlock)
+		f.puller.reportError(ctx, f.appendSegments(ctx, f.getBlockingTimeout()))
 		f.puller.reportError(ctx, err)
-		canBlock = err == nil && f.regression == nil && len(f.failedFiles) == 0 && len(f.uploads) == 0 && f.media.ServerControl.Get("CAN-BLOCK-RELOAD") == "YES" && !f.media.EndList
+		isFetching := slices.ContainsFunc(f.queue, func(queued *queuedSegment) bool { return queued.whole != nil && !queued.hasBody() })
+		isCaughtUp := err == nil && f.regression == nil && !isFetching
+		canBlock = isCaughtUp && f.media.ServerControl.Get("CAN-BLOCK-RELOAD") == "YES" && !f.media.EndList
 		switch hasAdvanced := f.cursor.nextMSN != previous.nextMSN || f.cursor.partCount != previous.partCount; {
 		case err != nil:
 			target = f.renewURL(ctx, retryInterval)
@@ -129,17 +125,18 @@ func (f *follower) reloadPlaylist(ctx context.Context, target url.URL, canBlock 
 		}
 		target.RawQuery = strings.TrimPrefix(target.RawQuery+directives, "&")
 	}
+	requestedAt := time.Now()
 	fetched, err := f.puller.client.fetch(ctx, location{url: target.String()}, f.getTimeout(), hlspush.MaxPlaylistSize)
 	if err != nil {
 		return err
 	}
-	if isReleased := f.mustProveLiveness && f.puller.liveness.wasRunning.Load(); len(f.text) > 0 && bytes.Equal(fetched.body, f.text) && !isReleased {
-		return f.retryFailedFiles(ctx)
+	if f.polledAt = requestedAt; canBlock {
+		f.polledAt = time.Now()
 	}
-	if err := f.relayPlaylist(ctx, fetched, playlistURL); errors.Is(err, errAwaitsRestart) {
-		f.changedAt = time.Now()
+	if isReleased := f.mustProveLiveness && f.puller.liveness.wasRunning.Load(); len(f.text) > 0 && bytes.Equal(fetched.body, f.text) && !isReleased {
 		return nil
-	} else if err != nil {
+	}
+	if err := f.relayPlaylist(ctx, fetched, playlistURL); err != nil {
 		return fmt.Errorf("%s: %w", redactURL(fetched.url), err)
 	}
 	f.text, f.changedAt = fetched.body, time.Now()
@@ -151,74 +148,75 @@ func (f *follower) relayPlaylist(ctx context.Context, fetched response, playlist
 	if err != nil || len(media.Entries) == 0 {
 		return err
 	}
-	if f.awaitsProgress(media) {
+	source, err := newWindow(media, fetched.url)
+	if err != nil {
+		return err
+	}
+	if f.awaitsProgress(source) {
 		f.media.TargetDuration = media.TargetDuration // It determines the poll interval.
 		return nil
 	}
-	if f.awaitsRestart(ctx, media, fetched) {
-		return errAwaitsRestart
+	if _, err := hlspush.DescribeMedia(media); err != nil {
+		return err
 	}
-	ranges := listByteRanges(media)
-	if err := f.renumberEntries(ctx, media, fetched.url, ranges); errors.Is(err, errOutdatedCopy) {
+	ranges := listByteRanges(source)
+	if err := f.renumberEntries(ctx, source, ranges); errors.Is(err, errOutdatedCopy) {
 		return nil
 	} else if err != nil {
 		return err
 	}
 	if playlistURL != f.relayedURL {
-		if err := f.adoptSessionNames(ctx, media, fetched.url); err != nil {
+		if err := f.adoptSessionNames(ctx, source); err != nil {
 			return err
 		}
 	}
 	expectedMSN, isResumed := f.cursor.nextMSN, f.cursor.isResumed
-	result := f.cursor.applyPlaylist(media)
+	result := f.cursor.classifyPlaylist(media)
 	if result == progressRepeats {
-		if result, err = f.resolveRegression(ctx, media, fetched.url); result == progressRestarts {
-			f.cursor.moveInto(media, true)
-		}
-	} else if result == progressContinues && f.hasRestartedDuringPause(ctx, media, fetched.url) {
-		result = progressRestarts
-		f.cursor.moveInto(media, true)
+		result, err = f.resolveRegression(ctx, source)
+	} else if result == progressContinues {
+		result, err = f.resolvePause(ctx, source)
 	}
 	if result == progressIsStale {
 		return err
+	} else if result == progressRestarts {
+		f.flushQueue(ctx)
+		f.isDescribed = false
 	}
-	if f.cursor.recordRanges(media, ranges); result == progressRestarts {
-		f.copies, f.keys = resourceCopies{}, keyHistory{}
-	}
+	f.cursor.moveInto(media, result == progressRestarts)
+	f.cursor.recordRanges(media, ranges)
 	if f.regression = nil; result == progressRestarts || getEndMSN(media) > expectedMSN {
 		f.advancedAt = time.Now()
 	}
-	if isResumed && f.cursor.nextMSN > expectedMSN {
-		f.probeKey(ctx, media, fetched.url) // The published segment has expired, so it cannot show that the key file is a raw key.
-	}
-	if isResumed && f.cursor.nextMSN > expectedMSN+1 {
-		missing := fmt.Sprintf("segments %d to %d", expectedMSN+1, f.cursor.nextMSN-1)
-		if len(ranges) > 0 { // renumberEntries skips one MSN for any number of expired ranges.
-			missing = fmt.Sprintf("one or more segments after segment %d", expectedMSN)
-		}
-		f.puller.reportError(ctx, fmt.Errorf("%s of %s were not published: they expired while the publisher was down", missing, f.path))
+	if isResumed && result != progressRestarts && f.cursor.nextMSN > expectedMSN+1 {
+		f.reportExpiry(ctx, expectedMSN+1, len(ranges) > 0, "the publisher was down")
 	} else if f.relayedURL != "" && (result == progressRestarts || f.cursor.nextMSN != expectedMSN || f.media.EndList) {
-		// A restarted encoder writes new files under the old names.
-		f.puller.reportError(ctx, f.runUploads(f.getTimeout()))
-		if result == progressRestarts {
-			clear(f.cursor.checksums) // The uploads were those of the previous run.
+		if result != progressRestarts && f.cursor.nextMSN > expectedMSN {
+			f.reportExpiry(ctx, expectedMSN, len(ranges) > 0, "the origin did not answer")
 		}
-		f.resources, f.hint, f.failedFiles = nil, nil, nil
+		// A restarted encoder writes new files under the old names.
+		f.resources.endSpans()
+		f.hint = nil
 		wakeup.Send(f.puller.needsJoin)
 	}
-	f.media, f.relayedURL = *media, playlistURL
-	f.puller.reportError(ctx, f.retryFailedFiles(ctx))
-	translated, err := newMirror(media, fetched.url, fmt.Sprintf("%s-%d/", path.Base(f.path), f.cursor.restartCount))
-	if err != nil {
-		return err
+	f.media, f.relayedURL, f.isDescriptionDue, f.hasSentEnd = *media, playlistURL, true, false
+	f.readEntries(ctx, source)
+	f.firstPosition = cmp.Or(f.firstPosition, f.cursor.getPosition())
+	return nil
+}
+
+// reportExpiry reports the segments from firstMSN up to the cursor. With isCountUnknown, one number stands for any count of them.
+func (f *follower) reportExpiry(ctx context.Context, firstMSN uint64, isCountUnknown bool, cause string) {
+	missing := fmt.Sprintf("segments %d to %d", firstMSN, f.cursor.nextMSN-1)
+	if isCountUnknown {
+		missing = fmt.Sprintf("one or more segments after segment %d", firstMSN-1)
 	}
-	translated.fileNames = f.cursor.fileNames
-	return f.relayEntries(ctx, translated)
+	f.puller.reportError(ctx, fmt.Errorf("%s of %s were not published: they expired while %s", missing, f.path, cause))
 }
 
 // adoptSessionNames keeps the file names of a new session from counting as a restart, if the newest segment that media
 // shares with the previous session has the same bytes or, where it was relayed as parts, the same date.
-func (f *follower) adoptSessionNames(ctx context.Context, media *playlist.Media, base *url.URL) (err error) {
+func (f *follower) adoptSessionNames(ctx context.Context, media *window) (err error) {
 	for _, entry := range slices.Backward(media.Entries) {
 		known, isKnown := f.cursor.identities[entry.MSN]
 		_, hasChecksum := f.cursor.checksums[entry.MSN]
@@ -227,7 +225,7 @@ func (f *follower) adoptSessionNames(ctx context.Context, media *playlist.Media,
 		}
 		isSame := known.date.Equal(entry.ProgramDateTime)
 		if !isSame && hasChecksum {
-			isSame, err = f.hasRelayedBytes(ctx, media, base, entry)
+			isSame, err = f.hasRelayedBytes(ctx, media, entry)
 		}
 		if isSame {
 			f.cursor.forgetFileNames()
@@ -238,11 +236,7 @@ func (f *follower) adoptSessionNames(ctx context.Context, media *playlist.Media,
 }
 
 // hasRelayedBytes fetches entry of media, and reports whether it equals the segment that was relayed with its MSN.
-func (f *follower) hasRelayedBytes(ctx context.Context, media *playlist.Media, base *url.URL, entry playlist.Entry) (bool, error) {
-	translated, err := newMirror(media, base, "")
-	if err != nil {
-		return false, err
-	}
-	body, err := f.puller.fetchFile(ctx, translated.getSegmentFile(entry).location, f.getTimeout())
+func (f *follower) hasRelayedBytes(ctx context.Context, media *window, entry playlist.Entry) (bool, error) {
+	body, err := f.puller.fetchFile(ctx, media.locateSegment(entry), f.getTimeout())
 	return err == nil && xxhash.Sum64(body) == f.cursor.checksums[entry.MSN], err
 }

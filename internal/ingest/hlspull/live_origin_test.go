@@ -5,21 +5,26 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/ingest/hlspush"
+	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/memorynetwork"
 )
 
-// timedUpload is one call of Output.Upload, with the time since the start of the pull.
+// timedUpload is one segment, part or multivariant playlist that the pull has output, with the time since the start of the pull.
 type timedUpload struct {
 	path, body string
 	elapsed    time.Duration
+	// whole is nil unless it is a complete segment.
+	whole *hlspush.Segment
 }
 
 type timedRecorder struct {
@@ -27,19 +32,56 @@ type timedRecorder struct {
 	mu        sync.Mutex
 	uploads   []timedUpload
 	problems  []string
+	calls     []appendCall
 }
 
-// rejectedBody is the body for which timedRecorder.Upload fails.
+// appendCall holds the arguments of Output.AppendSegments.
+type appendCall struct {
+	at          time.Time
+	path, runID string
+	described   hlspush.Playlist
+	segments    []hlspush.Segment
+}
+
+// rejectedBody is the body for which timedRecorder.AppendSegments fails.
 const rejectedBody = "rejected"
 
-func (r *timedRecorder) Upload(path string, data []byte) error {
-	if string(data) == rejectedBody {
-		return errors.New("the body is rejectedBody")
+// listUploads returns the segments and the parts of one call of Output.AppendSegments. Their paths end with PLAYLIST-RUN/NUMBER.ts.
+func listUploads(path, runID string, segments []hlspush.Segment) (uploads []timedUpload) {
+	for _, next := range segments {
+		name := fmt.Sprintf("%d.ts/%s-%s/%[1]d", next.Number, path, strings.TrimPrefix(runID, "pull-"))
+		for index, body := range next.PartBodies {
+			uploads = append(uploads, timedUpload{path: fmt.Sprintf("%s-%d", name, index), body: string(body)})
+		}
+		if next.Body != nil && next.PartBodies == nil {
+			uploads = append(uploads, timedUpload{path: name + ".ts", body: string(next.Body), whole: &next})
+		}
 	}
+	return uploads
+}
+
+func (r *timedRecorder) AppendSegments(path, runID string, described hlspush.Playlist, segments []hlspush.Segment) (err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.uploads = append(r.uploads, timedUpload{path, string(data), time.Since(r.startedAt)})
-	return nil
+	r.calls = append(r.calls, appendCall{time.Now(), path, runID, described, segments})
+	for _, upload := range listUploads(path, runID, segments) {
+		isRepeatedPart := upload.whole == nil && slices.ContainsFunc(r.uploads, func(earlier timedUpload) bool { return earlier.path == upload.path })
+		if upload.elapsed = time.Since(r.startedAt); upload.body == rejectedBody {
+			err = errors.New("the body is rejectedBody")
+		} else if !isRepeatedPart {
+			r.uploads = append(r.uploads, upload)
+		}
+	}
+	return err
+}
+
+func (r *timedRecorder) DescribeLadder(multivariant *playlist.Multivariant) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.uploads = append(r.uploads, timedUpload{path: "multivariant.m3u8", body: multivariant.String(), elapsed: time.Since(r.startedAt)})
+	described, err := hlspush.DescribeMultivariant("final", multivariant)
+	r.calls = append(r.calls, appendCall{at: time.Now(), described: described})
+	return err
 }
 
 func (r *timedRecorder) ReportProblem(message string) {
@@ -99,6 +141,7 @@ func recordPullWithOptions(t *testing.T, sourcePath string, options Options, dur
 		options.Source = source
 		runWithClient(ctx, options, output, client)
 		recorder = output
+		time.Sleep(time.Second) // Responses that the end of the pull has cut off leave the network.
 	})
 	return recorder
 }

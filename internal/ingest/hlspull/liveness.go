@@ -4,7 +4,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/wakeup"
 )
 
@@ -28,11 +27,11 @@ type sourceLiveness struct {
 
 // awaitsProgress reports whether media may be left from an earlier broadcast: no playlist since the first has had another
 // segment. If media is appended to such a playlist, it moves the cursor past the old segments.
-func (f *follower) awaitsProgress(media *playlist.Media) bool {
+func (f *follower) awaitsProgress(media *window) bool {
 	if !f.mustProveLiveness {
 		return false
 	}
-	shared, current := &f.puller.liveness, playlistEnd{endMSN: getEndMSN(media), hasEndList: media.EndList, fetchedAt: time.Now()}
+	shared, current := &f.puller.liveness, playlistEnd{endMSN: getEndMSN(media.Media), hasEndList: media.EndList, fetchedAt: time.Now()}
 	if ranges := listByteRanges(media); len(ranges) > 0 {
 		current.newestOffset = ranges[len(ranges)-1].offset
 	}
@@ -45,7 +44,8 @@ func (f *follower) awaitsProgress(media *playlist.Media) bool {
 		f.mustProveLiveness = !shared.wasRunning.Load()
 		return f.mustProveLiveness
 	}
-	if hadPaused := first.hasEndList || current.fetchedAt.Sub(first.fetchedAt) > getRequestTimeout(media); hadPaused && current.endMSN > first.endMSN {
+	hadPaused := first.hasEndList || current.fetchedAt.Sub(first.fetchedAt) > getRequestTimeout(media.Media)
+	if hadPaused && current.endMSN > first.endMSN {
 		f.cursor.nextMSN = first.endMSN
 	} else if !hadPaused && current.endMSN >= first.endMSN && current.newestOffset >= first.newestOffset {
 		shared.wasRunning.Store(true)

@@ -3,43 +3,20 @@ package hlspull
 import (
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/testutil"
 )
 
-// verifyKeyUploads checks that output has the segments in expected first, and that the key of each was uploaded under its URI
-// before a playlist listed it. hlspush selects among those uploads.
+// verifyKeyUploads checks that output has the segments in expected first, each with its key, and reports those in withheldMSNs.
 func (o overwritingOrigin) verifyKeyUploads(t *testing.T, output *timedRecorder, expected string, withheldMSNs ...int) {
 	t.Helper()
-	bodies, actual := map[string][]string{}, ""
-	for _, upload := range output.uploads {
-		if bodies[upload.path] = append(bodies[upload.path], upload.body); upload.path != "a.m3u8" {
-			continue
-		}
-		media, err := playlist.ParseMedia([]byte(upload.body))
-		testutil.Must(t, err)
-		for _, entry := range media.Entries {
-			if bodies[entry.URI] == nil {
-				continue
-			}
-			if keys, key := bodies[entry.Keys[0].Get("URI")], o.formatResource(int(entry.MSN)); !slices.Contains(keys, key) {
-				t.Errorf("expected the key %q for segment %d, got %q", key, entry.MSN, keys)
-			}
-			actual += fmt.Sprint(entry.MSN, " ")
-			delete(bodies, entry.URI)
-		}
-	}
-	if !strings.HasPrefix(actual, expected) {
-		t.Errorf("expected the segments %s first, got %s", expected, actual)
-	}
+	o.verifySegments(t, output, expected)
 	for _, msn := range withheldMSNs {
-		if !strings.Contains(fmt.Sprint(output.problems), fmt.Sprintf("segment %d of a.m3u8 is withheld", msn)) {
+		if !strings.Contains(fmt.Sprint(output.problems), fmt.Sprintf("segment %d of a.m3u8 ", msn)) {
 			t.Errorf("expected a report of segment %d, got %q", msn, output.problems)
 		}
 	}
@@ -65,7 +42,7 @@ func TestSegmentIsUploadedOnlyWithItsKey(t *testing.T) {
 	}
 }
 
-// getTwoKeysBody is getBody with a second key format, with which hlspush verifies no key.
+// getTwoKeysBody is getBody with a second key format.
 func (o overwritingOrigin) getTwoKeysBody(request *http.Request, elapsed time.Duration) string {
 	return strings.Replace(o.getBody(request, elapsed), "#EXTINF", "#EXT-X-KEY:METHOD=AES-128,KEYFORMAT=\"other\",URI=\"skd://key\"\n#EXTINF", 1)
 }
@@ -75,7 +52,6 @@ func TestSegmentWhoseFirstRotatedKeyIsOverwrittenIsWithheld(t *testing.T) {
 	origin.verifyKeyUploads(t, recordPull(t, "/a.m3u8", nil, 8*time.Second, origin.getTwoKeysBody), "98 99 100 101 102 104 105", 103)
 }
 
-// hlspush withholds these segments until their key arrives.
 func TestOutageOfTheKeyServerLosesNoSegment(t *testing.T) {
 	origin := overwritingOrigin{hasKey: true, entryCount: 10, overwrittenMSNs: []int{103}}
 	uploads := pullOnVirtualTime(t, "/a.m3u8", 12*time.Second, func(request *http.Request, elapsed time.Duration) string {
@@ -89,9 +65,8 @@ func TestOutageOfTheKeyServerLosesNoSegment(t *testing.T) {
 			t.Errorf("expected an upload of segment %d, got none", msn)
 		}
 	}
-	if count := len(selectUploads(uploads, origin.formatResource(103))); count != 1 {
-		t.Errorf("expected 1 upload of the rotated key, got %d", count)
-	}
+	_, violation := origin.listRecords(uploads)
+	testutil.Must(t, violation)
 }
 
 // ffmpeg's periodic_rekey reads the key when it begins a segment, so the file is up to two segments ahead of the playlist.
@@ -145,12 +120,11 @@ func TestSampleKeyThatChangesAtADiscontinuityLosesNoSegment(t *testing.T) {
 		expected string
 	}{
 		"listed":                 {overwritingOrigin{entryCount: 10, discontinuityMSNs: []int{104}}, "101 102 103 104 105"},
-		"listed after an outage": {overwritingOrigin{entryCount: 10, discontinuityMSNs: []int{105}, outageEnd: 4 * time.Second}, "101 102 103 104 105"},
-		"expired":                {overwritingOrigin{entryCount: 4, discontinuityMSNs: []int{102}, outageEnd: 7 * time.Second}, "104 105 106 107"},
+		"listed after an outage": {overwritingOrigin{entryCount: 10, discontinuityMSNs: []int{105}, outageEnd: 2 * time.Second}, "101 102 103 104 105"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			test.origin.hasKey, test.origin.overwrittenMSNs = true, test.origin.discontinuityMSNs
-			test.origin.verifyPull(t, recordPull(t, "/a.m3u8", nil, 9*time.Second, test.origin.replaceKeyTag(sampleKeyTag)), "98 99 100 "+test.expected, false)
+			test.origin.verifyPull(t, recordPull(t, "/a.m3u8", nil, 9*time.Second, test.origin.replaceKeyTag(sampleKeyTag)), test.expected, false)
 		})
 	}
 }
@@ -161,40 +135,33 @@ func TestResumedPullKeepsABacklogWhoseSampleKeyPrecedesItsSection(t *testing.T) 
 	getBody := func(request *http.Request, elapsed time.Duration) string {
 		return strings.Replace(origin.replaceKeyTag(sampleKeyTag)(request, elapsed), "#EXTINF", "#EXT-X-MAP:URI=\"0.ts\"\n#EXTINF", 1)
 	}
-	published := &segment.Record{Source: segment.Source{Number: 100}}
-	for _, upload := range pullOnVirtualTime(t, "/a.m3u8", 1500*time.Millisecond, getBody) {
-		if resource := (&segment.Resource{Path: upload.path, Data: []byte(upload.body)}); strings.Contains(upload.path, "/map-") {
-			published.Init = resource
-		} else if strings.Contains(upload.path, "/key-") {
-			published.Keys = []segment.Key{{Resource: resource}}
-		}
-	}
+	published := newRecord(pullOnVirtualTime(t, "/a.m3u8", 1500*time.Millisecond, getBody)[0].whole)
 	origin.verifyPull(t, recordPull(t, "/a.m3u8", map[string]*segment.Record{"a.m3u8": published}, 2*time.Second, func(request *http.Request, elapsed time.Duration) string {
 		return getBody(request, 7*time.Second+elapsed)
-	}), "100 101 102 103 104 105 106", false)
+	}), "101 102 103 104 105 106", false)
 }
 
 func TestSampleKeyChangeIsReportedIfThePlaylistStops(t *testing.T) {
 	origin := overwritingOrigin{hasKey: true, entryCount: 10, overwrittenMSNs: []int{104}}
 	origin.verifyPull(t, recordPull(t, "/a.m3u8", nil, 8*time.Second, func(request *http.Request, elapsed time.Duration) string {
 		return origin.replaceKeyTag(sampleKeyTag)(request, min(elapsed, 3*time.Second))
-	}), "98 99 100 101 102", true)
+	}), "101 102", true)
 }
 
 func TestConsecutiveRotationsOfASampleKeyGiveNoSegmentAnotherKey(t *testing.T) {
 	origin := overwritingOrigin{hasKey: true, entryCount: 10, discontinuityMSNs: []int{106}, overwrittenMSNs: []int{104, 105}}
-	origin.verifyPull(t, recordPull(t, "/a.m3u8", nil, 8*time.Second, origin.replaceKeyTag(sampleKeyTag)), "98 99 100 101 102 105 106 107", true)
+	origin.verifyPull(t, recordPull(t, "/a.m3u8", nil, 8*time.Second, origin.replaceKeyTag(sampleKeyTag)), "101 102 105 106 107", true)
 }
 
 func TestRotatedSampleKeyReachesOnlyItsOwnSegments(t *testing.T) {
 	origin := overwritingOrigin{hasKey: true, entryCount: 10}
-	origin.verifyPull(t, recordPull(t, "/a.m3u8", nil, 5*time.Second, origin.replaceKeyTag(sampleKeyTag)), "98 99 100 101 102 103 104", false)
+	origin.verifyPull(t, recordPull(t, "/a.m3u8", nil, 5*time.Second, origin.replaceKeyTag(sampleKeyTag)), "101 102 103 104", false)
 	origin.overwrittenMSNs = []int{104}
-	records := origin.verifyPull(t, recordPull(t, "/a.m3u8", nil, 7*time.Second, origin.replaceKeyTag(sampleKeyTag)), "98 99 100 101 102 104 105 106", true)
-	resumed := recordPull(t, "/a.m3u8", map[string]*segment.Record{"a.m3u8": records[2]}, 3*time.Second, func(request *http.Request, elapsed time.Duration) string {
+	records := origin.verifyPull(t, recordPull(t, "/a.m3u8", nil, 7*time.Second, origin.replaceKeyTag(sampleKeyTag)), "101 102 104 105 106", true)
+	resumed := recordPull(t, "/a.m3u8", map[string]*segment.Record{"a.m3u8": records[0]}, 3*time.Second, func(request *http.Request, elapsed time.Duration) string {
 		return origin.replaceKeyTag(sampleKeyTag)(request, 5*time.Second+elapsed)
 	})
-	origin.verifyPull(t, resumed, "106 107", true)
+	origin.verifyPull(t, resumed, "101 106 107", true)
 }
 
 func TestSampleKeyThatDiffersInEachResponseWithholdsNothing(t *testing.T) {
@@ -207,7 +174,7 @@ func TestSampleKeyThatDiffersInEachResponseWithholdsNothing(t *testing.T) {
 		}
 		return origin.replaceKeyTag(sampleKeyTag)(request, elapsed)
 	})
-	origin.verifyPull(t, output, "98 99 100 101 102 103 104", false)
+	origin.verifyPull(t, output, "101 102 103 104", false)
 }
 
 func TestEncryptedSectionKeepsItsKeyWhenThatOfTheSegmentsRotates(t *testing.T) {
@@ -215,12 +182,16 @@ func TestEncryptedSectionKeepsItsKeyWhenThatOfTheSegmentsRotates(t *testing.T) {
 	output := recordPull(t, "/a.m3u8", nil, 6*time.Second, origin.replaceKeyTag(
 		"#EXT-X-KEY:METHOD=AES-128,IV=0x01,URI=\"resource.bin\"\n#EXT-X-MAP:URI=\"0.ts\"\n#EXT-X-KEY:METHOD=AES-128,"))
 	origin.verifyKeyUploads(t, output, "98 99 100 101 102 103 104 105")
-	playlists := selectUploads(output.uploads, "#EXTINF")
-	media, err := playlist.ParseMedia([]byte(playlists[len(playlists)-1].body))
-	testutil.Must(t, err)
 	for _, upload := range output.uploads {
-		if upload.path == media.Entries[0].MapKeys[0].Get("URI") && upload.body != origin.formatResource(0) {
-			t.Errorf("expected %q as the key of the section, got %q", origin.formatResource(0), upload.body)
+		if actual := string(upload.whole.InitKeys[0].Resource.Data); actual != origin.formatResource(0) {
+			t.Errorf("expected %q as the key of the section, got %q", origin.formatResource(0), actual)
 		}
 	}
+}
+
+// The key may have changed at the expired discontinuity or at any segment since, so the backlog is reported.
+func TestSampleKeyThatChangedWhileSegmentsExpiredReachesOnlyLaterSegments(t *testing.T) {
+	origin := overwritingOrigin{hasKey: true, entryCount: 4, discontinuityMSNs: []int{102}, overwrittenMSNs: []int{102}, outageEnd: 7 * time.Second}
+	output := recordPull(t, "/a.m3u8", nil, 11*time.Second, origin.replaceKeyTag(sampleKeyTag))
+	origin.verifyKeyUploads(t, output, "108 109", 104, 105, 106, 107)
 }

@@ -44,8 +44,8 @@ func (p *puller) selectItems(ctx context.Context, multivariant *playlist.Multiva
 	return selected, playlists
 }
 
-// formatMultivariant returns the local multivariant playlist for a result of selectItems whose playlists have their paths.
-func formatMultivariant(multivariant playlist.Multivariant, playlists []*listedPlaylist) []byte {
+// localizeMultivariant returns the local multivariant playlist for a result of selectItems whose playlists have their paths.
+func localizeMultivariant(multivariant playlist.Multivariant, playlists []*listedPlaylist) *playlist.Multivariant {
 	localPaths := map[string]string{}
 	for _, listed := range playlists {
 		localPaths[listed.item.PlaylistURI()] = listed.localPath
@@ -56,7 +56,7 @@ func formatMultivariant(multivariant playlist.Multivariant, playlists []*listedP
 			multivariant.Items[index] = item.WithPlaylistURI(localPaths[item.PlaylistURI()])
 		}
 	}
-	return []byte(multivariant.String())
+	return &multivariant
 }
 
 // removeOtherPathways keeps the pathway of the first variant, and the groups that its variants use.

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/ingest/hlspush"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/testutil"
 )
@@ -61,44 +61,47 @@ func (o overwritingOrigin) getBody(request *http.Request, elapsed time.Duration)
 	return text
 }
 
-// listRecords returns a record for each uploaded segment, with the resource that it had when a playlist first listed it.
-// The error names a record with the wrong resource.
-func (o overwritingOrigin) listRecords(t *testing.T, uploads []timedUpload) (records []*segment.Record, violation error) {
-	bodies := map[string]string{}
+// listRecords returns a record for each segment that the pull has output. The error names one with the wrong resource.
+func (o overwritingOrigin) listRecords(uploads []timedUpload) (records []*segment.Record, violation error) {
 	for _, upload := range uploads {
-		if bodies[upload.path] = upload.body; upload.path != "a.m3u8" {
-			continue
-		}
-		media, err := playlist.ParseMedia([]byte(upload.body))
-		testutil.Must(t, err)
-		for _, entry := range media.Entries {
-			if bodies[entry.URI] == "" || len(records) > 0 && entry.MSN <= records[len(records)-1].Source.Number {
-				continue
+		if next := upload.whole; next != nil {
+			records = append(records, newRecord(next))
+			resource := next.Init
+			if o.hasKey {
+				resource = next.Keys[0].Resource
 			}
-			uri := listResourceURIs(entry)[0]
-			records = append(records, &segment.Record{Source: segment.NewSource(entry.MSN, []byte(bodies[entry.URI])), Init: &segment.Resource{Path: uri, Data: []byte(bodies[uri])}})
-			if expected := o.formatResource(int(entry.MSN)); bodies[uri] != expected {
-				violation = fmt.Errorf("resource of segment %d: expected %q, got %q", entry.MSN, expected, bodies[uri])
+			if expected := o.formatResource(int(next.Number)); string(resource.Data) != expected {
+				violation = fmt.Errorf("resource of segment %d: expected %q, got %q", next.Number, expected, resource.Data)
 			}
 		}
 	}
 	return records, violation
 }
 
+func newRecord(published *hlspush.Segment) *segment.Record {
+	return &segment.Record{Source: segment.NewSource(published.Number, published.Body), Init: published.Init, InitKeys: published.InitKeys, Keys: published.Keys}
+}
+
 // verifyPull checks that output has the segments in expected first, each with its resource, and the report of a loss if isLossExpected.
 func (o overwritingOrigin) verifyPull(t *testing.T, output *timedRecorder, expected string, isLossExpected bool) []*segment.Record {
 	t.Helper()
-	records, violation := o.listRecords(t, output.uploads)
+	records := o.verifySegments(t, output, expected)
+	if strings.Contains(fmt.Sprint(output.problems), "has overwritten") != isLossExpected {
+		t.Fatalf("expected the report of an overwritten file: %t, got %q", isLossExpected, output.problems)
+	}
+	return records
+}
+
+func (o overwritingOrigin) verifySegments(t *testing.T, output *timedRecorder, expected string) []*segment.Record {
+	t.Helper()
+	records, violation := o.listRecords(output.uploads)
 	testutil.Must(t, violation)
 	var actual string
 	for _, record := range records {
 		actual += fmt.Sprint(record.Source.Number, " ")
 	}
 	if !strings.HasPrefix(actual, expected) {
-		t.Fatalf("expected the segments %s first, got %s", expected, actual)
-	}
-	if strings.Contains(fmt.Sprint(output.problems), "has overwritten") != isLossExpected {
-		t.Fatalf("expected the report of an overwritten file: %t, got %q", isLossExpected, output.problems)
+		t.Fatalf("expected the segments %s first, got %s and %q", expected, actual, output.problems)
 	}
 	return records
 }
@@ -113,38 +116,12 @@ func TestNewStreamPublishesNoSegmentWithALaterKey(t *testing.T) {
 		"two restarts":                {overwritingOrigin{discontinuityMSNs: []int{99, 100}, overwrittenMSNs: []int{99, 100}}, "100 101"},
 		"restart that is not listed":  {overwritingOrigin{hasKey: true, discontinuityMSNs: []int{101}, overwrittenMSNs: []int{101}}, "101 102"},
 		"no restart":                  {overwritingOrigin{hasKey: true}, "98 99 100 101"},
-		"key that only players parse": {overwritingOrigin{hasKey: true, hasOpaqueKey: true}, "99 100 101"},
+		"key that only players parse": {overwritingOrigin{hasKey: true, hasOpaqueKey: true}, "98 99 100 101"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			test.origin.entryCount = 10
 			test.origin.verifyPull(t, recordPull(t, "/a.m3u8", nil, 3*time.Second, test.origin.getBody), test.expected, false)
 		})
-	}
-}
-
-func TestClearRenditionStartsAtTheRestartOfAnEncryptedOne(t *testing.T) {
-	for _, restartMSN := range []int{100, 101} {
-		origin := overwritingOrigin{hasKey: true, entryCount: 10, discontinuityMSNs: []int{restartMSN}, overwrittenMSNs: []int{restartMSN}}
-		uploads := pullOnVirtualTime(t, "/master.m3u8", 1500*time.Millisecond, func(request *http.Request, elapsed time.Duration) string {
-			switch body := origin.getBody(request, elapsed); request.URL.Path {
-			case "/master.m3u8":
-				return "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\na.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\nclear.m3u8\n"
-			case "/clear.m3u8":
-				return strings.Replace(body, `AES-128,URI="resource.bin"`, "NONE", 1)
-			default:
-				return body
-			}
-		})
-		isUploaded := func(name string, msn int) bool {
-			return slices.ContainsFunc(uploads, func(upload timedUpload) bool {
-				return strings.HasSuffix(upload.path, fmt.Sprintf("/%s.m3u8-1/%d.ts", name, msn))
-			})
-		}
-		for _, name := range []string{"a", "clear"} {
-			if isUploaded(name, restartMSN-1) || !isUploaded(name, restartMSN) {
-				t.Errorf("expected %s to start with segment %d, got %v", name, restartMSN, uploads)
-			}
-		}
 	}
 }
 
@@ -191,9 +168,9 @@ func TestBacklogGetsNoResourceOfAnotherEncoderProcess(t *testing.T) {
 
 func TestNewStreamGetsNoSectionOfARestartThatIsNotListed(t *testing.T) {
 	origin := overwritingOrigin{entryCount: 10, discontinuityMSNs: []int{101}, overwrittenMSNs: []int{101}}
-	records, violation := origin.listRecords(t, pullOnVirtualTime(t, "/a.m3u8", 3*time.Second, origin.getBody))
+	records, violation := origin.listRecords(pullOnVirtualTime(t, "/a.m3u8", 3*time.Second, origin.getBody))
 	if len(records) == 0 {
 		t.Fatal("expected an uploaded segment, got none")
 	}
-	testutil.ExpectFailure(t, "N227", violation)
+	testutil.Must(t, violation)
 }

@@ -7,9 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/segment"
-	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 // getOverwritingOriginBody serves a playlist of entryCount that ends with segment 100 at elapsed 0, and fails from 1 s to 6 s.
@@ -35,45 +33,38 @@ func getOverwritingOriginBody(request *http.Request, elapsed time.Duration, entr
 }
 
 // verifyResources checks the files that each uploaded segment has when a playlist first lists it, and returns its record by MSN.
-func verifyResources(t *testing.T, uploads []timedUpload) map[uint64]*segment.Record {
+func verifyResources(t *testing.T, uploads []timedUpload, expectedMSNs ...uint64) map[uint64]*segment.Record {
 	t.Helper()
-	bodies, records := map[string]string{}, map[uint64]*segment.Record{}
-	getResource := func(attributes playlist.Attributes) *segment.Resource {
-		return &segment.Resource{Path: attributes.Get("URI"), Data: []byte(bodies[attributes.Get("URI")])}
-	}
+	records := map[uint64]*segment.Record{}
 	for _, upload := range uploads {
-		if bodies[upload.path] = upload.body; upload.path != "a.m3u8" {
-			continue
-		}
-		media, err := playlist.ParseMedia([]byte(upload.body))
-		testutil.Must(t, err)
-		for _, entry := range media.Entries {
-			if bodies[entry.URI] == "" || records[entry.MSN] != nil {
-				continue
-			}
-			records[entry.MSN] = &segment.Record{
-				Source: segment.NewSource(entry.MSN, []byte(bodies[entry.URI])), Init: getResource(entry.Map), Keys: []segment.Key{{Resource: getResource(entry.Keys[0])}},
-			}
-			for _, resource := range records[entry.MSN].Resources() {
-				if expected := fmt.Sprint("restarted=", entry.MSN >= 105); string(resource.Data) != expected {
-					t.Errorf("%s of segment %d: expected %q, got %q", resource.Path, entry.MSN, expected, resource.Data)
-				}
+		number := upload.whole.Number
+		records[number] = newRecord(upload.whole)
+		for _, resource := range records[number].Resources() {
+			if expected := fmt.Sprint("restarted=", number >= 105); string(resource.Data) != expected {
+				t.Errorf("%s of segment %d: expected %q, got %q", resource.Path, number, expected, resource.Data)
 			}
 		}
 	}
-	if records[104] == nil || records[105] == nil || records[107] == nil {
-		t.Fatalf("expected the segments 104, 105 and 107, got %v", records)
+	for _, msn := range expectedMSNs {
+		if records[msn] == nil {
+			t.Fatalf("expected the segments %v, got %v", expectedMSNs, records)
+		}
 	}
 	return records
 }
 
 func TestBacklogBeforeARestartKeepsItsKeyAndSection(t *testing.T) {
-	for _, entryCount := range []int{4, 10} { // With 4, segments expire in the outage.
-		published := verifyResources(t, pullOnVirtualTime(t, "/a.m3u8", 8*time.Second, func(request *http.Request, elapsed time.Duration) string {
-			return getOverwritingOriginBody(request, elapsed, entryCount)
-		}))
-		verifyResources(t, resumeFromRecords(t, "/a.m3u8", map[string]*segment.Record{"a.m3u8": published[100]}, 2*time.Second, func(request *http.Request, elapsed time.Duration) string {
-			return getOverwritingOriginBody(request, elapsed+6*time.Second, entryCount)
-		}))
+	pull := func(entryCount int, records map[string]*segment.Record, start time.Duration) *timedRecorder {
+		return recordPull(t, "/a.m3u8", records, 10*time.Second-start, func(request *http.Request, elapsed time.Duration) string {
+			return getOverwritingOriginBody(request, start+elapsed, entryCount)
+		})
+	}
+	published := map[string]*segment.Record{"a.m3u8": verifyResources(t, pull(10, nil, 0).uploads, 100, 104, 105, 107)[100]}
+	verifyResources(t, pull(10, published, 6*time.Second).uploads, 104, 105, 107)
+	// Segments expire in the outage, and another restart may have expired with them.
+	for _, output := range []*timedRecorder{pull(4, nil, 0), pull(4, published, 6*time.Second)} {
+		if verifyResources(t, output.uploads, 105, 107)[104] != nil || !strings.Contains(fmt.Sprint(output.problems), "segment 104 of a.m3u8") {
+			t.Errorf("expected a report instead of segment 104, got %q", output.problems)
+		}
 	}
 }

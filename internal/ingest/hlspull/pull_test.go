@@ -6,13 +6,13 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
-	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/ingest/hlspush"
 	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/testutil"
 )
@@ -26,8 +26,18 @@ type recorder struct {
 	log string
 }
 
-func (r *recorder) Upload(path string, data []byte) error {
-	r.ReportProblem(fmt.Sprintf("%s=%s", path, data))
+func (r *recorder) AppendSegments(path, runID string, _ hlspush.Playlist, segments []hlspush.Segment) error {
+	for _, upload := range listUploads(path, runID, segments) {
+		r.ReportProblem(upload.path + "=" + upload.body)
+		if upload.whole != nil && len(upload.whole.Keys) > 0 && upload.whole.Keys[0].Resource != nil {
+			r.ReportProblem("key=" + string(upload.whole.Keys[0].Resource.Data))
+		}
+	}
+	return nil
+}
+
+func (r *recorder) DescribeLadder(multivariant *playlist.Multivariant) error {
+	r.ReportProblem("multivariant.m3u8=" + multivariant.String())
 	return nil
 }
 
@@ -110,11 +120,11 @@ moved?secret
 	}
 	source := "http://user:secret@" + startOrigin(t, files, func(*http.Request) {}) + "/master.m3u8?secret"
 
-	log := startPull(t, source).waitForLog("other.m3u8 is not carried", "moved.m3u8: host", "/moved: host", "--pull-allow-host", "own.m3u8=")
+	log := startPull(t, source).waitForLog("other.m3u8 is not carried", "moved.m3u8: host", "/moved: host", "--pull-allow-host", "/file: host")
 	if requestCount.Load() != 0 || strings.Contains(log, "secret") {
 		t.Fatalf("expected no request to the other host and no secret, got %d requests and:\n%s", requestCount.Load(), log)
 	}
-	startPull(t, source, other).waitForLog("other.m3u8-1/0=foreign", "moved.m3u8-1/0=foreign", "own.m3u8-1/0=foreign", "own.m3u8-1/1=foreign", "own.m3u8-1/2-0=foreign")
+	startPull(t, source, other).waitForLog("other.m3u8-1/0.ts=foreign", "moved.m3u8-1/0.ts=foreign", "own.m3u8-1/0.ts=foreign", "own.m3u8-1/1.ts=foreign", "own.m3u8-1/2-0=foreign")
 }
 
 func TestCheckURL(t *testing.T) {
@@ -145,7 +155,7 @@ backup/720p/index.m3u8`,
 		"/a/720p/large.ts":   strings.Repeat("x", 101), "/k": "key bytes", "/1.ts": "segment",
 	}, func(*http.Request) {})
 	startPull(t, "http://"+host+"/master.m3u8").waitForLog("multivariant.m3u8=#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\n720p/index.m3u8\n\n",
-		"=key bytes", "above the limit of 100 bytes", "720p/1.ts/index.m3u8-1/1.ts=segment", "#EXT-X-CUE-OUT:30\n#EXTINF:1.000000,a%s\n1.ts/index.m3u8-1/1.ts\n#EXT-X-ENDLIST")
+		"=key bytes", "above the limit of 100 bytes", "720p/index.m3u8-1/1.ts=segment")
 }
 
 func TestCursorSeparatesStalePlaylistsFromRestarts(t *testing.T) {
@@ -169,25 +179,38 @@ func TestCursorSeparatesStalePlaylistsFromRestarts(t *testing.T) {
 	}
 }
 
-func FuzzMirror(f *testing.F) {
-	f.Add(mediaHeader + "#EXT-X-PART-INF:PART-TARGET=1\n#EXT-X-KEY:METHOD=AES-128,URI=\"k\"\n#EXT-X-MAP:URI=\"i\",BYTERANGE=\"1@2\"\n#EXT-X-BYTERANGE:5\n#EXTINF:1,\na.ts\n#EXT-X-PART:DURATION=1,URI=\"p\"\n")
+// FuzzWindow checks that every playlist which the pull accepts has a location for each of its files.
+func FuzzWindow(f *testing.F) {
+	f.Add(mediaHeader + "#EXT-X-PART-INF:PART-TARGET=1\n#EXT-X-KEY:METHOD=AES-128,URI=\"k\"\n#EXT-X-MAP:URI=\"i\",BYTERANGE=\"1@2\"\n" +
+		"#EXT-X-BYTERANGE:5\n#EXTINF:1,\na.ts\n#EXT-X-PART:DURATION=1,URI=\"p\"\n")
 	f.Fuzz(func(t *testing.T, text string) {
 		media, err := playlist.ParseMedia([]byte(text))
 		if err != nil || len(media.Entries) == 0 {
 			return
 		}
-		translated, err := newMirror(media, &url.URL{Scheme: "https", Host: "origin.example"}, "local/")
+		source, err := newWindow(media, &url.URL{Scheme: "https", Host: "origin.example"})
 		if err != nil {
 			return
 		}
-		local, err := playlist.ParseMedia(translated.formatPlaylist(media.Entries))
-		testutil.Must(t, err)
-		for index, expected := range media.Entries {
-			if actual := local.Entries[index]; actual.MSN != expected.MSN || actual.Duration != expected.Duration || !strings.Contains(actual.URI, "local/") || !filepath.IsLocal(actual.URI) {
-				t.Fatalf("expected a local copy of %+v, got %+v", expected, actual)
+		var table resourceTable
+		for _, entry := range media.Entries {
+			if target := source.locateSegment(entry); target.offset < 0 || target.length < 0 {
+				t.Fatalf("segment %d has the range %+v", entry.MSN, target)
+			}
+			if needs := table.readEntry(source, entry); entry.Map != nil && needs[0].span == nil {
+				t.Fatalf("segment %d has no span for its section", entry.MSN)
 			}
 		}
 	})
+}
+
+// applyPlaylist moves c into media, unless media is stale or repeats.
+func (c *cursor) applyPlaylist(media *playlist.Media) progress {
+	result := c.classifyPlaylist(media)
+	if result == progressContinues || result == progressRestarts {
+		c.moveInto(media, result == progressRestarts)
+	}
+	return result
 }
 
 func TestResumedCursorContinuesAtThePublishedSegment(t *testing.T) {
@@ -225,9 +248,9 @@ func TestMissingSegmentIsListedAndRetried(t *testing.T) {
 		}
 	})
 	output := startPull(t, "http://"+host+"/a.m3u8")
-	output.waitForLog("status 404", "a.m3u8=")
+	output.waitForLog("status 404")
 	isPresent.Store(true)
-	output.waitForLog("late.ts/a.m3u8-1/0.ts=segment")
+	output.waitForLog("a.m3u8-1/0.ts=segment")
 }
 
 func TestSegmentWithUnlistedPartsIsFetchedWhole(t *testing.T) {
@@ -248,7 +271,7 @@ func TestSegmentOfABacklogSurvivesTwoFailures(t *testing.T) {
 				request.URL.Path = "/absent"
 			}
 		})
-		if log := startPull(t, "http://"+host+"/a.m3u8").waitForLog("a.m3u8="); !strings.Contains(log, "=first") {
+		if log := startPull(t, "http://"+host+"/a.m3u8").waitForLog("=second"); !strings.Contains(log, "=first") {
 			return fmt.Errorf("expected the first segment in:\n%s", log)
 		}
 		return nil

@@ -1,5 +1,5 @@
-// Package hlspull relays an existing HLS origin. It acts as an encoder towards package hlspush: it fetches each new
-// file once, uploads it under a local path, and then uploads the playlist with those paths.
+// Package hlspull relays an existing HLS origin. It fetches each new segment once, binds the section and the keys that are known
+// to be its own, and passes it to package hlspush as a Segment.
 package hlspull
 
 import (
@@ -28,10 +28,12 @@ const (
 	reportInterval = time.Minute
 )
 
-// Output is the HLS push ingest of one stream. It is safe for concurrent use.
+// Output is the HLS ingest of one stream. It is safe for concurrent use.
 type Output interface {
-	// Upload stores data under path, which is relative to the stream.
-	Upload(path string, data []byte) error
+	// DescribeLadder applies multivariant, whose URIs are the paths for AppendSegments.
+	DescribeLadder(multivariant *playlist.Multivariant) error
+	// AppendSegments is hlspush.Adapter.AppendSegments.
+	AppendSegments(path, runID string, described hlspush.Playlist, segments []hlspush.Segment) error
 	ReportProblem(message string)
 	// GetMaxFileSize returns the limit in bytes on a file other than a playlist.
 	GetMaxFileSize() int64
@@ -168,7 +170,7 @@ func (p *puller) joinSource(ctx context.Context) (isMultivariant bool, err error
 		return false, err
 	}
 	if p.ladder.assignPaths(playlists, otherSession); multivariant != nil {
-		if err := p.output.Upload("multivariant.m3u8", formatMultivariant(*multivariant, playlists)); err != nil {
+		if err := p.output.DescribeLadder(localizeMultivariant(*multivariant, playlists)); err != nil {
 			return false, fmt.Errorf("%s: %w", redactURL(p.options.Source), err)
 		}
 	}
@@ -188,8 +190,6 @@ func (p *puller) updateFollowers(ctx context.Context) {
 			delete(p.followers, localPath)
 		}
 	}
-	start := newStreamStart()
-	defer start.addVerdict(false)
 	for localPath, target := range urls {
 		if current := p.followers[localPath]; current != nil {
 			current.newestURL.Store(target)
@@ -199,10 +199,9 @@ func (p *puller) updateFollowers(ctx context.Context) {
 		started := &follower{puller: p, path: localPath, stop: stop}
 		if published, isResumed := p.options.PublishedRecords[localPath]; isResumed {
 			started.cursor, started.published = cursor{isResumed: true, nextMSN: published.Source.Number}, published.Source
-			started.copies = newResourceCopies(published)
+			started.resources.restoreRecord(published)
 		} else {
-			started.start, started.mustProveLiveness = start, p.options.IsKnownStream && len(p.options.PublishedRecords) == 0
-			start.pendingCount.Add(1)
+			started.mustProveLiveness = p.options.IsKnownStream && len(p.options.PublishedRecords) == 0
 		}
 		started.newestURL.Store(target)
 		p.followers[localPath] = started

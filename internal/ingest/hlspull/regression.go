@@ -2,11 +2,9 @@ package hlspull
 
 import (
 	"context"
-	"net/url"
+	"fmt"
 	"slices"
 	"time"
-
-	"github.com/segrelay/segrelay/internal/playlist"
 )
 
 // An encoder that restarts with the same file names and without dates writes the playlists that a cache may still hold.
@@ -22,11 +20,11 @@ type regression struct {
 }
 
 // resolveRegression resolves progressRepeats to progressIsStale or progressRestarts.
-func (f *follower) resolveRegression(ctx context.Context, media *playlist.Media, base *url.URL) (progress, error) {
-	newest, endMSN := media.Entries[len(media.Entries)-1], getEndMSN(media)
+func (f *follower) resolveRegression(ctx context.Context, media *window) (progress, error) {
+	newest, endMSN := media.Entries[len(media.Entries)-1], getEndMSN(media.Media)
 	_, hasChecksum := f.cursor.checksums[newest.MSN]
 	if hasChecksum {
-		if isSame, err := f.hasRelayedBytes(ctx, media, base, newest); err != nil {
+		if isSame, err := f.hasRelayedBytes(ctx, media, newest); err != nil {
 			return progressIsStale, err
 		} else if !isSame {
 			return progressRestarts, nil
@@ -40,23 +38,38 @@ func (f *follower) resolveRegression(ctx context.Context, media *playlist.Media,
 	mayTrail := (hasChecksum || !newest.ProgramDateTime.IsZero()) && !f.regression.isInitial && endMSN+maxResumedCount >= f.cursor.nextMSN
 	if hasAdvanced && !mayTrail || media.EndList && !f.cursor.hasEnded {
 		return progressRestarts, nil
+	} else if hasAdvanced {
+		f.puller.reportError(ctx, fmt.Errorf("%s has gone back to segments that were published, and advances: a backup origin trails, or the "+
+			"encoder has restarted with the same bytes; the pull waits for segment %d; add dates to the playlist", f.path, f.cursor.nextMSN))
 	}
 	return progressIsStale, nil
 }
 
-// hasRestartedDuringPause reports whether media, which continues the numbers, is the first playlist after a pause and
-// has other bytes in the newest segment that was relayed. Dates make that request unnecessary.
-func (f *follower) hasRestartedDuringPause(ctx context.Context, media *playlist.Media, base *url.URL) bool {
+// resolvePause resolves progressContinues for media, which may be the first playlist after a pause. The encoder has then restarted
+// if the newest segment that was relayed has other bytes. Dates make that request unnecessary.
+func (f *follower) resolvePause(ctx context.Context, media *window) (progress, error) {
 	if f.advancedAt.IsZero() || time.Since(f.advancedAt) < max(f.media.TargetDuration, time.Second)*3/2 {
-		return false
+		return progressContinues, nil
 	}
 	for _, entry := range slices.Backward(media.Entries) {
-		if _, hasChecksum := f.cursor.checksums[entry.MSN]; hasChecksum && entry.ProgramDateTime.IsZero() {
-			ctx, cancel := context.WithTimeout(ctx, f.getBlockingTimeout())
-			defer cancel()
-			isSame, err := f.hasRelayedBytes(ctx, media, base, entry)
-			return err == nil && !isSame // A failure for an old segment must not delay the new ones.
+		if _, hasChecksum := f.cursor.checksums[entry.MSN]; !hasChecksum || !entry.ProgramDateTime.IsZero() {
+			continue
 		}
+		probeContext, cancel := context.WithTimeout(ctx, f.getBlockingTimeout())
+		isSame, err := f.hasRelayedBytes(probeContext, media, entry)
+		if cancel(); err == nil && !isSame {
+			return progressRestarts, nil
+		} else if err == nil {
+			return progressContinues, nil
+		}
+		// A failure for an old segment alone must not delay the new ones.
+		if _, err := f.puller.fetchFile(ctx, media.locateSegment(media.Entries[len(media.Entries)-1]), f.getTimeout()); err != nil {
+			return progressIsStale, err
+		}
+		break
 	}
-	return false
+	if media.Entries[0].ProgramDateTime.IsZero() && len(f.cursor.checksums) > 0 {
+		f.resources.endSpans() // Nothing shows that the encoder has not restarted.
+	}
+	return progressContinues, nil
 }

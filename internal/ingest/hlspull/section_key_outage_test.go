@@ -2,7 +2,6 @@ package hlspull
 
 import (
 	"net/http"
-	"strings"
 	"testing"
 	"time"
 )
@@ -21,16 +20,10 @@ func failResourceUntil(outageEnd time.Duration, getBody func(*http.Request, time
 func TestEncryptedSectionGetsTheKeyThatArrivesAfterItsOwnRequestsFailed(t *testing.T) {
 	origin := overwritingOrigin{hasKey: true, entryCount: 10, discontinuityMSNs: []int{104}, overwrittenMSNs: []int{104}}
 	getBody := origin.replaceKeyTag("#EXT-X-KEY:METHOD=AES-128,IV=0x01,URI=\"resource.bin\"\n#EXT-X-MAP:URI=\"0.ts\"\n#EXT-X-KEY:METHOD=AES-128,")
-	var sectionKey string
-	for _, upload := range pullOnVirtualTime(t, "/a.m3u8", 12*time.Second, failResourceUntil(9*time.Second, getBody)) {
-		if strings.Contains(upload.path, "/mapkey-") {
-			sectionKey = upload.body
-		} else if expected := origin.formatResource(104); upload.body == expected {
-			if sectionKey != expected {
-				t.Errorf("expected %q as the key of the section before that of the segments, got %q", expected, sectionKey)
-			}
-			return
+	output := recordPull(t, "/a.m3u8", nil, 12*time.Second, failResourceUntil(9*time.Second, getBody))
+	for _, record := range origin.verifySegments(t, output, "98 99 100 101 102 103 104 105 106") {
+		if expected, actual := origin.formatResource(int(record.Source.Number)), string(record.InitKeys[0].Resource.Data); actual != expected {
+			t.Errorf("segment %d: expected %q as the key of the section, got %q", record.Source.Number, expected, actual)
 		}
 	}
-	t.Error("expected an upload of the key of segment 104, got none")
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"net/url"
 	"slices"
 
 	"github.com/segrelay/segrelay/internal/playlist"
@@ -23,26 +22,25 @@ type byteRange struct {
 }
 
 // listByteRanges returns the ranges of the entries of media, or nil unless it starts at MSN 0 and with a range.
-func listByteRanges(media *playlist.Media) (ranges []byteRange) {
-	translated, err := newMirror(media, nil, "")
-	if err != nil || media.Entries[0].MSN != 0 || translated.segmentRanges[0].Length == 0 {
-		return nil // relayPlaylist reports err.
+func listByteRanges(media *window) (ranges []byteRange) {
+	if media.Entries[0].MSN != 0 || media.ranges[0].Length == 0 {
+		return nil
 	}
-	for index, listed := range translated.segmentRanges {
+	for index, listed := range media.ranges {
 		ranges = append(ranges, byteRange{getIdentity(media.Entries[index]).fileName, listed.Offset, listed.Length})
 	}
 	return ranges
 }
 
 // renumberEntries gives the entries of media, which has ranges, the MSNs that they had in earlier playlists.
-func (f *follower) renumberEntries(ctx context.Context, media *playlist.Media, base *url.URL, ranges []byteRange) (err error) {
+func (f *follower) renumberEntries(ctx context.Context, media *window, ranges []byteRange) (err error) {
 	if len(ranges) == 0 {
 		return nil
 	}
 	c, first := &f.cursor, ranges[0]
 	shift, isKnown := c.rangeMSNs[first]
 	if end := c.newestRange.offset + c.newestRange.length; c.isResumed {
-		if shift, err = f.findResumedShift(ctx, media, base); err != nil {
+		if shift, err = f.findResumedShift(ctx, media); err != nil {
 			return err
 		}
 	} else if !isKnown && first.fileName == c.newestRange.fileName && first.offset >= end {
@@ -68,27 +66,26 @@ func (c *cursor) recordRanges(media *playlist.Media, ranges []byteRange) {
 // findResumedShift returns what gives the segment with the bytes of f.published its number again. If that segment expired
 // before the one that precedes media, the entries follow it after one missing number. It fails while an entry that may be
 // that segment cannot be fetched, and returns errOutdatedCopy if that segment follows media.
-func (f *follower) findResumedShift(ctx context.Context, media *playlist.Media, base *url.URL) (uint64, error) {
-	translated, _ := newMirror(media, base, "") // listByteRanges has succeeded.
+func (f *follower) findResumedShift(ctx context.Context, media *window) (uint64, error) {
 	number, size, entryCount := f.published.Number, int64(f.published.Size), uint64(len(media.Entries))
 	isPublished := func(target location, offset int64) (bool, error) {
 		target.offset, target.length = offset, size
-		body, err := f.puller.fetchSegment(ctx, target, getRequestTimeout(media), retryInterval)
+		body, err := f.puller.fetchSegment(ctx, target, getRequestTimeout(media.Media), retryInterval)
 		return err == nil && f.published.Matches(number, body), err
 	}
 	var lastError error
 	candidates := media.Entries[:min(entryCount, number+1)]
 	for _, entry := range slices.Backward(candidates[max(0, len(candidates)-maxResumedCount):]) {
 		// With parts, size is that of the first part.
-		if target := translated.getSegmentFile(entry).location; target.length == size || target.length == 0 || target.length > size && media.PartTarget > 0 {
+		if target := media.locateSegment(entry); target.length == size || target.length == 0 || target.length > size && media.PartTarget > 0 {
 			isMatch, err := isPublished(target, target.offset)
 			if lastError = cmp.Or(err, lastError); isMatch {
 				return number - entry.MSN, nil
 			}
 		}
 	}
-	first, last := translated.getSegmentFile(media.Entries[0]).location, translated.getSegmentFile(media.Entries[entryCount-1]).location
-	if !media.EndList && f.isPublishedAfter(ctx, last, getRequestTimeout(media)) {
+	first, last := media.locateSegment(media.Entries[0]), media.locateSegment(media.Entries[entryCount-1])
+	if !media.EndList && f.isPublishedAfter(ctx, last, getRequestTimeout(media.Media)) {
 		return 0, errOutdatedCopy
 	}
 	if first.offset < size {

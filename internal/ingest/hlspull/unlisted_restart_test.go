@@ -15,7 +15,12 @@ import (
 // pullWithClearVariant pulls a ladder for duration. getBody serves a.m3u8, and getClearBody serves clear.m3u8, from which
 // EXT-X-MAP is removed.
 func pullWithClearVariant(t *testing.T, duration time.Duration, getBody, getClearBody func(*http.Request, time.Duration) string) []timedUpload {
-	return pullOnVirtualTime(t, "/master.m3u8", duration, func(request *http.Request, elapsed time.Duration) string {
+	return pullLadder(t, duration, getBody, getClearBody).uploads
+}
+
+// pullLadder is pullWithClearVariant, but returns the whole output.
+func pullLadder(t *testing.T, duration time.Duration, getBody, getClearBody func(*http.Request, time.Duration) string) *timedRecorder {
+	return recordPull(t, "/master.m3u8", nil, duration, func(request *http.Request, elapsed time.Duration) string {
 		switch request.URL.Path {
 		case "/master.m3u8":
 			return "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\na.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\nclear.m3u8\n"
@@ -35,20 +40,6 @@ func findSegmentUpload(uploads []timedUpload, name string, msn int) (found timed
 		return timedUpload{}, false
 	}
 	return uploads[index], true
-}
-
-func TestLeadingAndTrailingRenditionsStartOnOneSideOfADiscontinuity(t *testing.T) {
-	origin := overwritingOrigin{entryCount: 10, discontinuityMSNs: []int{104}}
-	uploads := pullWithClearVariant(t, 6*time.Second, func(request *http.Request, elapsed time.Duration) string {
-		return origin.getBody(request, elapsed+3*time.Second)
-	}, origin.getBody)
-	for _, name := range []string{"a.m3u8", "clear.m3u8"} {
-		for _, msn := range []int{103, 104} {
-			if _, isFound := findSegmentUpload(uploads, name, msn); !isFound {
-				t.Errorf("expected an upload of segment %d of %s, got none", msn, name)
-			}
-		}
-	}
 }
 
 func TestLateRenditionWithASectionDoesNotDelayTheOthers(t *testing.T) {
@@ -89,12 +80,13 @@ func TestRejectedFirstUploadDoesNotAffectASlowerRendition(t *testing.T) {
 	}
 }
 
-func TestBacklogWithAnotherSectionIsRelayedWithoutAWaitAfterExpiry(t *testing.T) {
+// Only the next segment shows that the section is not that of a restart which has yet to be listed.
+func TestBacklogWithAnotherSectionIsRelayedWithTheNextSegmentAfterExpiry(t *testing.T) {
 	origin := overwritingOrigin{entryCount: 4, discontinuityMSNs: []int{102}, overwrittenMSNs: []int{102}, outageEnd: 7 * time.Second}
 	output := recordPull(t, "/a.m3u8", nil, 9*time.Second, origin.getBody)
-	origin.verifyPull(t, output, "98 99 100 104 105 106 107 108", false)
-	if upload, _ := findSegmentUpload(output.uploads, "a.m3u8", 107); upload.elapsed > origin.outageEnd+2*retryInterval {
-		t.Errorf("expected the upload of segment 107 within %s of outageEnd, got %s", 2*retryInterval, upload.elapsed-origin.outageEnd)
+	origin.verifyKeyUploads(t, output, "104 105 106 107 108", 98, 99, 100)
+	if upload, _ := findSegmentUpload(output.uploads, "a.m3u8", 107); upload.elapsed > origin.outageEnd+time.Second+2*retryInterval {
+		t.Errorf("expected segment 107 within %s of segment 108, got it %s after outageEnd", 2*retryInterval, upload.elapsed-origin.outageEnd)
 	}
 }
 
@@ -146,11 +138,11 @@ func TestBacklogGetsNoSectionOfALaterEncoderProcess(t *testing.T) {
 			if test.isRenamed {
 				getBody = test.origin.getRenamedBody
 			}
-			records, violation := test.origin.listRecords(t, test.origin.resumeAt(t, 7*time.Second, getBody).uploads)
+			records, violation := test.origin.listRecords(test.origin.resumeAt(t, 7*time.Second, getBody).uploads)
 			if len(records) == 0 {
 				t.Fatal("expected an uploaded segment, got none")
 			}
-			testutil.ExpectFailure(t, "N227", violation)
+			testutil.Must(t, violation)
 		})
 	}
 }

@@ -5,8 +5,11 @@
 // The vocabulary:
 //
 //   - A source is one media playlist path of the encoder, and a listing one upload to it.
-//   - A history is what one source listed between two restarts. Its entries have the encoder's sequence numbers.
 //   - A run is one encoder process. It has a history in each source, and one media time.
+//   - A history is what one run listed in one source, and owns that run's sections and keys. Its entries have the encoder's
+//     sequence numbers. It is starting until it has an anchor, then active, and at last ended or superseded. It is in conflict
+//     while one of its files is ambiguous.
+//   - A Segment is an entry's body with its section and keys. A pull supplies them ready-made, through AppendSegments.
 package hlspush
 
 import (
@@ -43,15 +46,13 @@ type Adapter struct {
 	names map[string]string
 	// uploaded is the encoder's multivariant playlist, or nil.
 	uploaded *uploadedMultivariant
-	// unassigned is zero once the encoder process of the last multivariant playlist is known.
-	unassigned unassignedMultivariant
-	// standby is nil without a second encoder with other playlist names.
-	standby *standbyLadder
+	// displaced is the last multivariant playlist that listed a media playlist which its successor does not, or nil.
+	displaced *uploadedMultivariant
 	// adopted replaces uploaded after adoptHeads found a newer playlist in a record. It is otherwise nil.
 	adopted *segment.Multivariant
-	// multivariant caches the result of getMultivariant, and isMultivariantUploaded tells where it came from.
-	multivariant           *segment.Multivariant
-	isMultivariantUploaded bool
+	// multivariant caches the result of getMultivariant, and described is the upload that it came from, or nil.
+	multivariant *segment.Multivariant
+	described    *uploadedMultivariant
 	// multivariantResentAt is the time of the last upload of a multivariant playlist that was not the first.
 	multivariantResentAt time.Time
 	// synthesisedSources are the sources of a synthesised multivariant.
@@ -117,6 +118,9 @@ type Playlist struct {
 
 // ParsePlaylist parses and validates the playlist that was uploaded to path in stream.
 func ParsePlaylist(stream, path string, data []byte) (Playlist, error) {
+	if isManifest(path, data) {
+		return Playlist{}, fmt.Errorf("a DASH manifest (MPD) is %w at ingest: push HLS playlists, which may list the same fMP4 segments", ErrUnsupported)
+	}
 	media, multivariant, err := playlist.Parse(data)
 	if err != nil {
 		return Playlist{}, err
@@ -134,15 +138,33 @@ func ParsePlaylist(stream, path string, data []byte) (Playlist, error) {
 func (a *Adapter) CompletePlaylist(upload Upload, parsed Playlist, now time.Time) error {
 	a.files.finish(upload)
 	if parsed.multivariant != nil {
-		if a.uploaded != nil {
-			a.multivariantResentAt = now
-		}
 		a.receiveMultivariant(parsed.multivariant, now)
 		return a.advanceSources(now)
 	}
-	owner := a.ensureSource(trimQuery(upload.path), now)
+	owner, received, err := a.prepareListing(upload, parsed, now)
+	if err != nil {
+		return err
+	}
+	if received.hasByteRanges() {
+		a.hasByteRanges.Store(true)
+	}
+	if len(received.entries) > 0 && received.entries[0].frame.Length > 0 {
+		owner.recordListing(received)
+		owner.frames = received
+	} else {
+		owner.receiveListing(received, &a.files)
+	}
+	a.deriveSubtitleListing(trimQuery(upload.path), received)
+	defer a.recordObservation(now)
+	return a.advanceSources(now)
+}
+
+// prepareListing returns the source of upload, and a copy of the listing of parsed with the facts of its arrival.
+func (a *Adapter) prepareListing(upload Upload, parsed Playlist, now time.Time) (*source, *listing, error) {
+	runID, path := splitRunID(trimQuery(upload.path))
+	owner := a.ensureSource(path, now)
 	if owner == nil {
-		return fmt.Errorf("the stream already has the maximum of %d media playlists", MaxRenditionCount)
+		return nil, nil, fmt.Errorf("the stream already has the maximum of %d media playlists", MaxRenditionCount)
 	}
 	if a.firstListedAt.IsZero() {
 		a.firstListedAt = now
@@ -152,27 +174,20 @@ func (a *Adapter) CompletePlaylist(upload Upload, parsed Playlist, now time.Time
 	}
 	a.listedAt = now
 	received := *parsed.listing
-	received.order, received.receivedAt, received.readDelay = upload.order, now, upload.queueDelay
+	received.runID, received.order, received.receivedAt, received.readDelay = runID, upload.order, now, upload.queueDelay
 	if owner.getHistory() == nil && !a.queuedAt.IsZero() && now.Sub(a.dequeuedAt) < maxArrivalError {
 		received.queueDelay = now.Sub(a.queuedAt)
 	}
 	owner.isUploaded = true
-	owner.roundEnd = a.findRoundEnd(owner)
-	if received.hasByteRanges() {
-		a.hasByteRanges.Store(true)
-	}
-	if !a.separateRestoredEncoders(owner, &received) {
-		owner.applyListing(&received, &a.files)
-	}
-	a.deriveSubtitleListing(owner.path, &received)
-	defer a.recordObservation(now)
-	return a.advanceSources(now)
+	return owner, &received, nil
 }
 
 // HasPendingEntries reports whether a listed segment or part may still be appended.
 func (a *Adapter) HasPendingEntries() bool {
 	for _, owner := range a.sources {
-		if owner.successor != nil || owner.tie != nil || owner.candidate != nil && !owner.roundEnd.IsZero() || slices.ContainsFunc(owner.histories, func(current *history) bool { return current.floor <= current.getLastNumber() || current.open != nil }) {
+		hasEntries := func(current *history) bool { return current.floor <= current.getLastNumber() || current.open != nil }
+		isUndecided := owner.successor != nil || owner.candidate != nil || len(owner.unattributed) > 0 || owner.frames != nil
+		if isUndecided || slices.ContainsFunc(slices.Concat(owner.histories, owner.superseded), hasEntries) {
 			return true
 		}
 	}
@@ -210,7 +225,7 @@ func (a *Adapter) CountBufferedBytes() int {
 	byteCount := a.files.byteCount + a.files.paired.byteCount
 	for _, owner := range a.sources {
 		for ready := range owner.iterateReady() {
-			byteCount += len(ready.body)
+			byteCount += len(ready.Body)
 		}
 	}
 	return byteCount
@@ -223,18 +238,24 @@ func (a *Adapter) advanceSources(now time.Time) (err error) {
 		if held := owner.successor; held != nil && (a.isDraining || now.Sub(held.receivedAt) > held.entries[0].duration*3/2) {
 			owner.mergeSuccessor()
 		}
-		owner.reviewTie(&a.files, a.isDraining, now)
-		owner.discardRejectedBodies(&a.files)
-		owner.reviewCandidate(&a.files, now)
-		if current := owner.getHistory(); current != nil {
+		owner.attributeListings(&a.files, now)
+		if owner.reviewCandidate(&a.files, now); owner.getHistory() == nil {
+			continue
+		}
+		for _, current := range owner.histories {
 			a.assignRun(owner, current)
-			a.pairSupersededEntries(owner, now)
+		}
+		for _, current := range owner.listHistories() {
 			a.pairEntries(owner, current, now)
 		}
+		a.reviewSuperseded(owner, now)
+		a.assignRun(owner, owner.getHistory())
 	}
-	a.selectLadder(now)
-	a.selectProcessMultivariant(sources, now)
+	a.resumeDisplacedLadder(sources, now)
 	for _, owner := range sources {
+		if owner.frames != nil {
+			a.cutFrames(owner, now)
+		}
 		err = errors.Join(err, a.emitSource(owner, now))
 		a.reportMissedSegments(owner)
 	}
@@ -255,7 +276,7 @@ func (a *Adapter) updateEnd(sources []*source, now time.Time) {
 
 // hasEndedEncoder reports whether owner has EXT-X-ENDLIST, and no later encoder process or other source has gone on since.
 func (a *Adapter) hasEndedEncoder(owner *source) bool {
-	if !owner.isEnded() || a.isStandby(owner.path) {
+	if !owner.isEnded() || a.isDisplaced(owner.path) {
 		return false
 	}
 	listedAt, successor := a.findRunListingTime(), owner.getHistory().run.successor
@@ -339,11 +360,7 @@ func (a *Adapter) getReorderTimeout() time.Duration {
 	return min(a.getTargetDuration()*3/2, 3*time.Second)
 }
 
-// getOverlapTimeout returns the time within which a live encoder lists its next segment.
-func (a *Adapter) getOverlapTimeout() time.Duration {
-	return computeListingTimeout(a.getTargetDuration())
-}
-
+// computeListingTimeout returns the time within which a live encoder lists its next segment.
 func computeListingTimeout(targetDuration time.Duration) time.Duration {
 	return max(targetDuration, time.Second)*3/2 + settleDelay
 }

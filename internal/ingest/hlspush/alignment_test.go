@@ -10,6 +10,7 @@ import (
 // TestUnequalRenditionsSurviveAFault expects one discontinuity, no loss, no date that goes back except for the media
 // that a takeover repeats, and no gap except for the subtitles that did not reach a restarting publisher.
 func TestUnequalRenditionsSurviveAFault(t *testing.T) {
+	t.Parallel()
 	audio := renditionSettings{"audio", 1024.0 / 48000, 0, 1}
 	for name, test := range map[string]struct {
 		renditions []renditionSettings

@@ -7,6 +7,7 @@ import (
 
 // TestRareBroadcastsLoseNothing repeats cases that TestGeneratedEncodersLoseNothing draws once in thousands.
 func TestRareBroadcastsLoseNothing(t *testing.T) {
+	t.Parallel()
 	// With a segmentTime of 1, unevenInterval gives segments of 0.79 and 1.58 s.
 	const unevenInterval, frame44kHz, frame48kHz = 19 * 1001.0 / 24000, 1024.0 / 44100, 1024.0 / 48000
 	for name, testCase := range map[string]struct {

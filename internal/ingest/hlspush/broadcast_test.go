@@ -53,6 +53,7 @@ type event struct {
 // TestGeneratedEncodersLoseNothing runs encoders with random frame rates, keyframe intervals, drifting audio, late and
 // batched renditions, names and tag positions through restarts, takeovers and lost uploads.
 func TestGeneratedEncodersLoseNothing(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		settings := drawEncoderSettings(t)
 		faults := rapid.SliceOfN(rapid.SampledFrom([]string{"encoder restart", "publisher restart", "takeover"}), 0, 4).Draw(t, "faults")

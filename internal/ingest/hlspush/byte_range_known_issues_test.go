@@ -86,10 +86,5 @@ func TestRestartAfterAnUnpublishedByteRangeKeepsItsDiscontinuity(t *testing.T) {
 	f.advance(time.Second)
 
 	const secondSegments = "y12y13y14y15 y16y17y18y19"
-	if actual := f.describe("a"); actual == first.formatSegments(3)+" "+secondSegments {
-		testutil.ExpectFailure(t, "N384", fmt.Errorf("the declared discontinuity is missing: %s", actual))
-		return
-	}
 	f.expect(first.formatSegments(3)+" | "+secondSegments, "a")
-	testutil.ExpectFailure(t, "N384", nil)
 }

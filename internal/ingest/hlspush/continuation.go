@@ -41,8 +41,8 @@ func (a *Adapter) continuesClockNumbers(owner *source, first *history, saved Anc
 // dateFirstRun estimates when the encoder process of first, the adapter's first history, started. An operator's
 // end discards the media of an older process, so one that may have restarted counts as new.
 func (a *Adapter) dateFirstRun(owner *source, first *history) {
-	listed, own := first.firstListing, first.process
-	if own.isContinuation {
+	listed := first.firstListing
+	if first.isContinuation {
 		return
 	}
 	var earlierCount uint64
@@ -53,14 +53,16 @@ func (a *Adapter) dateFirstRun(owner *source, first *history) {
 	saved, isSaved := a.restored.Anchors[owner.path]
 	// This process has missed no upload, so numbers that stood still show a suspension and not a restart.
 	if isSaved && a.wasIdle && len(listed.entries) > 1 && listed.getLastNumber() > saved.Number && hasAdvancedBy(saved, first, 0) && !first.hasDiscontinuityAfter(saved.Number) {
-		own.startedAt, own.isContinuation = a.restored.ObservedAt, true
+		first.encoderStartedAt, first.isContinuation = a.restored.ObservedAt, true
 		return
 	}
-	own.isContinuation = startedAt.Before(a.restored.ObservedAt) && (isSaved && hasAdvancedBy(saved, first, listed.getWriteTime().Sub(a.restored.ObservedAt)) || len(a.restored.Anchors) == 0 && len(listed.entries) > 1)
-	if own.isContinuation || !isSaved && len(listed.entries) > 1 {
-		own.startedAt = startedAt
+	continuesAnchor := isSaved && hasAdvancedBy(saved, first, listed.getWriteTime().Sub(a.restored.ObservedAt))
+	isUnanchored := len(a.restored.Anchors) == 0 && len(listed.entries) > 1
+	first.isContinuation = startedAt.Before(a.restored.ObservedAt) && (continuesAnchor || isUnanchored)
+	if first.isContinuation || !isSaved && len(listed.entries) > 1 {
+		first.encoderStartedAt = startedAt
 	} else if isSaved && a.continuesClockNumbers(owner, first, saved) {
-		own.startedAt, own.isContinuation = a.restored.ObservedAt, true
+		first.encoderStartedAt, first.isContinuation = a.restored.ObservedAt, true
 	}
 }
 

@@ -9,15 +9,15 @@ func IsWrongKey(key, body []byte) bool {
 	return err == nil && hasLastBlock(body) && measurePadding(block, body) == 0
 }
 
-// MayBeWrongKey is like IsWrongKey, but is also true for a padding of one byte, which 1 of 256 wrong keys gives,
-// unless body decrypts to the start of a segment with hexadecimalIV.
-func MayBeWrongKey(key []byte, hexadecimalIV string, body []byte) bool {
+// IsLikelyKey reports whether key gives body, a whole AES-128 segment, a valid padding. A padding of one byte, which 1 of 256 wrong
+// keys gives, counts only if body decrypts to the start of a segment with hexadecimalIV.
+func IsLikelyKey(key []byte, hexadecimalIV string, body []byte) bool {
 	block, err := aes.NewCipher(key)
 	if err != nil || !hasLastBlock(body) {
 		return false
 	}
 	paddingSize := measurePadding(block, body)
-	return paddingSize == 0 || paddingSize == 1 && !startsWithMedia(block, hexadecimalIV, body)
+	return paddingSize > 1 || paddingSize == 1 && startsWithMedia(block, hexadecimalIV, body)
 }
 
 // IsProvenKey reports whether key gives body, a whole AES-128 segment, a padding of at least four bytes, as each MPEG-TS

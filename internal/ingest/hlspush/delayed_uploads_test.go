@@ -36,6 +36,7 @@ func TestOvertakenFirstUploadsAreNotARestart(t *testing.T) {
 }
 
 func TestDelayedAndRepeatedPartsAreNotARestart(t *testing.T) {
+	t.Parallel()
 	const segmentCount, delay = 12, 300 * time.Millisecond
 	for seed := range uint64(200) {
 		f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))

@@ -14,17 +14,23 @@ import (
 func (a *Adapter) emitSource(owner *source, now time.Time) (err error) {
 	for len(owner.histories) > 0 {
 		current := owner.histories[0]
-		if a.withholdStandbyMedia(owner, current, now) {
+		if a.withholdDisplacedMedia(owner, current, now) {
 			return err
 		}
 		next := current.findFirstReady()
+		if current.isClosed && !current.isPulled {
+			next = a.findFinalEntry(current)
+		}
 		if declared := current.findEntry(current.floor); declared != nil && declared.isGap && current.anchor != nil {
 			next = declared
 		}
 		switch {
-		case next == nil && current.isClosed:
-			a.skipEntries(owner, current, current.getLastNumber()+1)
-			owner.histories = slices.Delete(owner.histories, 0, 1)
+		case next == nil && current.isClosed && !a.awaitsFinalEntry(current, now):
+			if owner.histories = slices.Delete(owner.histories, 0, 1); !slices.Contains(owner.superseded, current) {
+				a.skipEntries(owner, current, current.getLastNumber()+1)
+			}
+		case next != nil && current.precedesRunStart(next):
+			current.raiseFloor(next.number + 1)
 		case next == nil, a.awaitsPredecessor(current, next, now),
 			current.anchor == nil && (!a.identifyHistory(owner, current, now) || a.awaitsTimelyListings(owner, current, next, now)):
 			return errors.Join(err, a.emitOpenParts(owner, current, now))
@@ -38,8 +44,11 @@ func (a *Adapter) emitSource(owner *source, now time.Time) (err error) {
 // awaitsPredecessor reports whether an entry before next may still become ready. One whose upload has not begun
 // gets only settleDelay, because every viewer of the rendition waits with it.
 func (a *Adapter) awaitsPredecessor(current *history, next *entry, now time.Time) bool {
-	if current.isClosed || current.isFull() || a.isDraining {
+	if current.isPulled || current.isFull() || a.isDraining {
 		return false
+	}
+	if current.isClosed {
+		return slices.ContainsFunc(current.listEntriesBefore(next.number), func(missing *entry) bool { return missing.isSettling })
 	}
 	isSettled := now.Sub(getLaterTime(next.readyAt, current.reorderedAt)) >= settleDelay
 	if current.hasUnlistedBefore(next.number) && !isSettled {
@@ -65,9 +74,11 @@ func (a *Adapter) emitEntry(owner *source, current *history, next *entry, now ti
 		return nil
 	}
 	if len(current.appended.bodies) == 0 && a.hasOutlivedRun(current, next) {
-		current.run, current.anchor, current.hasChangedRun = a.newestRun, nil, true
+		a.changeRun(current, a.newestRun)
 	}
-	current.process.multivariant = cmp.Or(current.process.multivariant, a.uploaded)
+	if current.multivariant == nil || !current.isClosed && next.number <= current.firstListing.getLastNumber()+1 {
+		current.multivariant = a.uploaded // ffmpeg sends it after its first segment.
+	}
 	a.output.Describe(a.getMultivariant(now))
 	start := a.locateEntry(owner, current, next)
 	if current.anchor != nil {
@@ -75,6 +86,9 @@ func (a *Adapter) emitEntry(owner *source, current *history, next *entry, now ti
 	}
 	a.skipEntries(owner, current, next.number)
 	media := a.buildMedia(owner, current, next, start)
+	if previous := current.findEntry(next.number - 1); current.anchor != nil && (next.isMixed || previous != nil && previous.isMixed) {
+		media.Discontinuity = true
+	}
 	if !media.IsAbsent {
 		media.SourceNumber, media.IsFromPreviousEncoder = new(next.number), a.isPreviousEncoder(owner, current)
 		if current.restart == nil && owner.hasMissedStart {
@@ -84,11 +98,17 @@ func (a *Adapter) emitEntry(owner *source, current *history, next *entry, now ti
 	if !media.IsAbsent && len(current.appended.bodies) == 0 {
 		media.DateRanges = current.takeDateRanges(next)
 	}
+	if whole := a.files.paired.find(a.files.resolvePath(next.paths)); whole != nil && !current.isPulled && whole.checksum == next.checksum &&
+		len(owner.listContenders(current, next)) == 0 {
+		whole.run, whole.appended = current.run, &Segment{Run: next.Run, Init: next.Init, InitKeys: next.InitKeys, Keys: next.Keys}
+	}
 	owner.firstAppended = cmp.Or(owner.firstAppended, next)
 	if !current.run.hasMedia {
-		current.run.firstTime = start
+		if current.run.firstTime = start; current.hasListedDiscontinuity(next.number) {
+			current.run.firstSequence = next.discontinuitySequence
+		}
 	}
-	fragmentNumber, _ := readFragmentNumbers(next.body)
+	fragmentNumber, _ := readFragmentNumbers(next.Body)
 	current.anchor, current.run.hasMedia = &Anchor{next.number, start, next.duration, next.programDateTime, new(next.discontinuitySequence), fragmentNumber}, true
 	a.recordProgress(current.run, start, now)
 	return a.appendSegment(current, next, media, now)
@@ -116,9 +136,9 @@ func (a *Adapter) buildMedia(owner *source, current *history, listed *entry, sta
 		Run: current.run.output, Rendition: a.names[owner.path], Start: start, Duration: listed.duration,
 		IsAbsent: listed.state != stateReady, Discontinuity: listed.discontinuity, Outage: listed.outage,
 		ProgramDateTime: listed.programDateTime, TargetDuration: owner.targetDuration, PrecedingDurations: current.listDurationsBefore(listed.number),
-		Label: "segment " + listed.getPath(), Body: listed.body, IngestedAt: listed.uploadedAt,
+		Label: "segment " + listed.getPath(), Body: listed.Body, IngestedAt: listed.uploadedAt,
 		Title: listed.title, Extension: getExtension(listed.getPath()),
-		Init: listed.resources.init, InitKeys: listed.resources.initKeys, Keys: listed.resources.keys,
+		Init: listed.Init, InitKeys: listed.InitKeys, Keys: listed.Keys,
 		Tags: listed.tags, PlaylistTags: current.playlistTags, HoldBack: current.holdBack,
 	}
 }
@@ -128,7 +148,7 @@ func (a *Adapter) skipEntries(owner *source, current *history, end uint64) {
 	for _, missing := range current.listEntriesBefore(end) {
 		a.reportPending(owner, current, missing)
 	}
-	if current.hasUnlistedBefore(end) {
+	if current.hasUnlistedBefore(end) && !current.isPulled {
 		a.output.ReportProblem("segments %d to %d of %s did not arrive", current.floor, end-1, owner.path)
 	}
 	current.raiseFloor(end)

@@ -29,5 +29,5 @@ func TestSurvivorOfTwoEncodersAtOneNumberGetsADiscontinuity(t *testing.T) {
 			violation = fmt.Errorf("expected a discontinuity between %s and %s, got %s", previous.Body, next.Body, actual)
 		}
 	}
-	testutil.ExpectFailure(t, "N255", violation)
+	testutil.Must(t, violation)
 }

@@ -10,15 +10,16 @@ import (
 	"strings"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/mediatime"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
 const (
-	// maxResourceSize bounds an initialization section or key, which every record embeds.
-	maxResourceSize = 256 << 10
+	// MaxResourceSize bounds an initialization section or key, which every record embeds.
+	MaxResourceSize = 256 << 10
 	keySize         = 16
-	// maxEarlierKeyCount bounds file.earlierKeys.
-	maxEarlierKeyCount = 16
+	// maxEarlierCount bounds file.earlier, and maxEarlierKeyCount does so for a key.
+	maxEarlierCount, maxEarlierKeyCount = 3, 16
 	// maxFileCount bounds the stored files of a stream, and maxResourceCount the resources among them.
 	maxFileCount     = 2048
 	maxResourceCount = 256
@@ -38,16 +39,10 @@ type file struct {
 	// isResource is true for an initialization section or key, which pairing does not consume.
 	isResource bool
 	usedAt     time.Time
-	// confirmedOrder is the first upload order of the newest history that used the resource.
-	confirmedOrder uint64
 	// knownAt is the last time at which a restored file was known to be current. It is zero for an upload.
 	knownAt time.Time
 	// hasFailedDecryption is true for a restored key that the segments show to be outdated, and hasDecrypted for a key that they confirm.
 	hasFailedDecryption, hasDecrypted bool
-	// isContested is true for a resource under whose path two overlapping encoders have uploaded different bytes.
-	// selected is then the file of the encoder that is published, which the snapshot holds, or nil if that is this one.
-	isContested bool
-	selected    *file
 	// resource is shared by the segments that use the file. It is nil before the first.
 	resource *segment.Resource
 	// needsNoReport is true if the file repeats a paired one, or if its loss has been reported.
@@ -56,18 +51,24 @@ type file struct {
 	isOverdue bool
 	// replacedAt is the completion of other bytes that were waiting for their entry when this file replaced them, or zero.
 	replacedAt time.Time
-	// replacedQueueDelay is the queueDelay of that other upload.
-	replacedQueueDelay time.Duration
-	// changedAt is the start of the first of the consecutive uploads of its path that had these bytes.
-	changedAt time.Time
+	// changedAt and changedOrder are from the first of the consecutive uploads of its path that had these bytes.
+	changedAt    time.Time
+	changedOrder uint64
+	// earlier holds the other bytes that were uploaded under its path and that no entry has consumed, newest first.
+	earlier []*file
+	// otherKeys holds the further keys that an earlier process of the publisher had under its path, in no known order.
+	otherKeys []*file
+	// tracks caches readTracks. isDecrypted is true if decryptTimestamps has set it.
+	tracks      []mediatime.Track
+	isDecrypted bool
+	// isRawKey is true for a key that has certainly decrypted a segment.
+	isRawKey bool
+	// isReported is true for a section that a run did not adopt, once the operator has been told.
+	isReported bool
 	// isAmbiguous is true for a resource that either of two encoders may have sent.
 	isAmbiguous bool
 	// isSaved is true once markUnusedFiles has added it to the snapshot.
 	isSaved bool
-	// isFromCurrentProcess is true if the end of a tie has shown that no rejected process sent it.
-	isFromCurrentProcess bool
-	// earlierKeys holds the other keys that were uploaded under its path, newest first.
-	earlierKeys []*file
 	// failedReplacement is the newest upload of its path that began after this one and failed, or zero.
 	failedReplacement Upload
 }
@@ -82,25 +83,28 @@ func (f *file) extends(earlier *file) bool {
 	return 0 < len(earlier.data) && len(earlier.data) < len(f.data) && bytes.HasPrefix(f.data, earlier.data)
 }
 
-// inheritKeys gives f the keys that previous, the other file of its path, was or has replaced.
-func (f *file) inheritKeys(previous *file) {
-	if len(f.data) != keySize || len(previous.data) != keySize {
-		return
+// listVersions returns f and the uploads that it has replaced, newest first.
+func (f *file) listVersions() []*file { return slices.Concat([]*file{f}, f.earlier) }
+
+// listKeys returns listVersions and the restored keys of the same path.
+func (f *file) listKeys() (keys []*file) {
+	for _, version := range f.listVersions() {
+		keys = append(append(keys, version), version.otherKeys...)
 	}
-	keys := slices.DeleteFunc(slices.Concat([]*file{previous}, f.earlierKeys, previous.earlierKeys), func(key *file) bool { return key.checksum == f.checksum })
-	f.earlierKeys, previous.earlierKeys = keys[:min(len(keys), maxEarlierKeyCount)], nil
+	return keys
 }
 
-// measureReplacementInterval returns the time from replacedAt to completedAt, without the waits in the listen backlog.
-// It is the maximum duration if f replaced nothing.
-func (f *file) measureReplacementInterval() time.Duration {
-	return f.completedAt.Add(-f.queueDelay).Sub(f.replacedAt.Add(-f.replacedQueueDelay))
+func (f *file) countBytes() (byteCount int) {
+	for _, version := range f.listVersions() {
+		byteCount += len(version.data)
+	}
+	return byteCount
 }
 
 // fileStore holds the newest unconsumed body of each path.
 type fileStore struct {
 	files    map[string]*file
-	inFlight map[uint64]string    // upload order to path
+	inFlight map[uint64]Upload    // by order
 	failedAt map[string]time.Time // paths whose last upload failed
 	// failedOrders holds the order of that upload for each key of failedAt.
 	failedOrders map[string]uint64
@@ -118,7 +122,7 @@ type fileStore struct {
 
 func newFileStore(reportProblem func(format string, arguments ...any)) fileStore {
 	return fileStore{
-		files: map[string]*file{}, inFlight: map[uint64]string{}, failedAt: map[string]time.Time{}, failedOrders: map[string]uint64{},
+		files: map[string]*file{}, inFlight: map[uint64]Upload{}, failedAt: map[string]time.Time{}, failedOrders: map[string]uint64{},
 		prefixes: map[uint64][]byte{}, duplicates: map[string]time.Time{}, queryPaths: map[string]string{}, reportProblem: reportProblem,
 	}
 }
@@ -158,7 +162,7 @@ func (s *fileStore) reportUnused(unused *file, event string) {
 }
 
 func (s *fileStore) begin(upload Upload) {
-	s.inFlight[upload.order] = upload.path
+	s.inFlight[upload.order] = upload
 	delete(s.failedAt, upload.path)
 	delete(s.failedOrders, upload.path)
 }
@@ -184,38 +188,78 @@ func (s *fileStore) complete(upload Upload, data []byte, now time.Time) {
 	if isTimely {
 		return
 	}
-	stored := &file{Upload: upload, data: data, checksum: crc32.ChecksumIEEE(data), completedAt: now, usedAt: now, isOverdue: isExpected, changedAt: upload.startedAt}
-	previous := s.files[upload.path]
+	stored := &file{
+		Upload: upload, data: data, checksum: crc32.ChecksumIEEE(data), completedAt: now, usedAt: now, isOverdue: isExpected,
+		changedAt: upload.startedAt, changedOrder: upload.order,
+	}
 	if paired := s.paired.find(upload.path); paired != nil {
 		stored.needsNoReport = paired.checksum == stored.checksum
 	}
+	stored.isResource = len(data) == keySize && !hasMediaExtension(upload.path)
+	previous, versions := s.files[upload.path], []*file{stored}
 	if previous != nil {
-		replaced, kept := previous, stored
-		if previous.order > upload.order {
-			replaced, kept = stored, previous
-		}
-		if kept.extends(replaced) {
-			kept.replacedAt, kept.replacedQueueDelay = previous.replacedAt, previous.replacedQueueDelay
-		} else if previous.checksum != stored.checksum && !previous.isResource {
-			s.reportUnused(replaced, "another upload replaced it")
+		stored.isResource = stored.isResource || previous.isResource && len(data) <= MaxResourceSize
+		versions = append(versions, previous.listVersions()...)
+		slices.SortStableFunc(versions, func(a, b *file) int { return cmp.Compare(b.order, a.order) })
+		if kept, replaced := versions[0], versions[1]; kept.checksum == replaced.checksum {
+			kept.changedAt, kept.changedOrder = replaced.changedAt, replaced.changedOrder
+			kept.isReported, kept.otherKeys = replaced.isReported, replaced.otherKeys
+			versions = slices.Delete(versions, 1, 2)
+		} else if kept.extends(replaced) && !kept.isResource {
+			kept.replacedAt = previous.replacedAt
+			versions = slices.Delete(versions, 1, 2)
+		} else if !previous.isResource {
 			previous.replacedAt, stored.replacedAt = now, previous.completedAt // Either may stay.
-			previous.replacedQueueDelay, stored.replacedQueueDelay = stored.queueDelay, previous.queueDelay
 		}
-		if previous.checksum == stored.checksum {
-			stored.changedAt = previous.changedAt
-		}
-		if replaced == stored {
-			previous.inheritKeys(stored)
-			return
-		}
-		stored.inheritKeys(previous)
 	}
-	wasResource := previous != nil && previous.isResource
-	stored.isResource = wasResource && len(data) <= maxResourceSize || len(data) == keySize && !hasMediaExtension(upload.path)
-	if stored.isResource && (!wasResource || previous.checksum != stored.checksum) {
+	if stored.isResource && (previous == nil || !previous.isResource || previous.checksum != stored.checksum) {
 		s.revision++
 	}
-	s.put(stored)
+	s.setVersions(upload.path, versions)
+}
+
+// setVersions replaces the uploads to path with versions, which has the newest first and may be empty.
+func (s *fileStore) setVersions(path string, versions []*file) {
+	if s.remove(path); len(versions) == 0 {
+		return
+	}
+	limit := 1 + maxEarlierCount
+	if len(versions[0].data) == keySize {
+		limit = 1 + maxEarlierKeyCount
+	}
+	for index, version := range versions {
+		if version.earlier = nil; index >= limit {
+			s.reportUnused(version, "another upload replaced it")
+		}
+	}
+	versions[0].earlier = slices.Clone(versions[1:min(len(versions), limit)])
+	s.put(versions[0])
+}
+
+// consume removes used. The other versions of its path stay only if keepsOthers, or if they are newer.
+func (s *fileStore) consume(used *file, keepsOthers bool) {
+	if newest := s.files[used.path]; newest != nil {
+		s.setVersions(used.path, slices.DeleteFunc(newest.listVersions(), func(version *file) bool {
+			if version.checksum != used.checksum && !keepsOthers && version.order < used.order {
+				s.reportUnused(version, "another upload replaced it")
+				return true
+			}
+			return version.checksum == used.checksum
+		}))
+	}
+}
+
+// markAmbiguous records that shared, and the earlier uploads to its path, may belong to either of two runs.
+func (s *fileStore) markAmbiguous(shared *file) {
+	if shared.isAmbiguous {
+		return
+	}
+	s.revision++
+	if shared.isAmbiguous = true; s.files[shared.path] != nil {
+		for _, version := range s.files[shared.path].listVersions() {
+			version.isAmbiguous = version.isAmbiguous || version.order < shared.order || version.checksum == shared.checksum
+		}
+	}
 }
 
 // restore stores a resource that an earlier process of the publisher received.
@@ -230,20 +274,20 @@ func newRestoredFile(path string, data []byte, knownAt, now time.Time) *file {
 func (s *fileStore) put(stored *file) {
 	s.remove(stored.path)
 	s.files[stored.path] = stored
-	s.byteCount += len(stored.data)
+	s.byteCount += stored.countBytes()
 }
 
 func (s *fileStore) remove(path string) {
 	if stored := s.files[path]; stored != nil {
-		s.byteCount -= len(stored.data)
+		s.byteCount -= stored.countBytes()
 		delete(s.files, path)
 	}
 }
 
 // isUploading reports whether an upload of path with an order in (after, before) is in flight.
 func (s *fileStore) isUploading(path string, after, before uint64) bool {
-	for order, uploadPath := range s.inFlight {
-		if uploadPath == path && after < order && order < before {
+	for order, upload := range s.inFlight {
+		if upload.path == path && after < order && order < before {
 			return true
 		}
 	}
@@ -255,17 +299,8 @@ func (s *fileStore) useAsResource(stored *file, now time.Time) {
 	if !stored.isResource {
 		s.revision++
 	}
-	stored.isResource, stored.usedAt = true, now
-}
-
-// selectVersion records that the encoder that is published uses own, which is stored or a file that stored has replaced.
-func (s *fileStore) selectVersion(stored, own *file) {
-	if own == stored {
-		own = nil
-	}
-	if stored.selected != own {
-		stored.selected, stored.isContested = own, true
-		s.revision++
+	for _, version := range stored.listVersions() {
+		version.isResource, version.usedAt = true, now
 	}
 }
 
@@ -282,7 +317,7 @@ func (s *fileStore) evict(now time.Time) {
 		if stored.isResource {
 			resourceCount++
 		} else if now.Sub(stored.completedAt) > unlistedTimeout {
-			if s.reportUnused(stored, "the timeout of "+unlistedTimeout.String()); len(stored.data) > maxResourceSize {
+			if s.reportUnused(stored, "the timeout of "+unlistedTimeout.String()); len(stored.data) > MaxResourceSize {
 				s.remove(path)
 			}
 		}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/playlist"
-	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/sequencer"
 )
 
@@ -43,8 +42,11 @@ type entry struct {
 	// an upload that would show the body to be another's.
 	resourceError error
 	isSettling    bool
-	// wasHeld is true if its listing was part of a tie.
-	wasHeld bool
+	// alternative is listing.alternative of that listing. isMixed is set by markMixed.
+	alternative *history
+	isMixed     bool
+	// isRelisted is true for an open entry that a listing has shown again without a further part.
+	isRelisted bool
 	// waitingBody is its body while resourceError is set.
 	waitingBody *file
 	// outage is set by repairOutageSegment.
@@ -55,29 +57,18 @@ type entry struct {
 	isRepetition bool // The body is that of an earlier entry.
 	checksum     uint32
 	bodyOrder    uint64 // upload order of the body
-	// awaitedKeys holds, by path, the replaced keys for whose origin the entry waits. A later upload is not its key.
-	awaitedKeys map[string]*file
 	// needsConfirmedKey is true once a key has failed to decrypt the segment after a restart of the publisher.
 	needsConfirmedKey bool
-	// firstPartChecksum is 0 without partBodies.
-	firstPartChecksum uint32
-	uploadedAt        time.Time // start of the body's upload
-	readyAt           time.Time
-	body              []byte
-	resources         entryResources
-	// partBodies make up body. It is nil if body is the upload of the whole segment.
-	partBodies [][]byte
-}
-
-// entryResources holds the files of an entry as they were when it was paired.
-type entryResources struct {
-	init           *segment.Resource
-	initKeys, keys []segment.Key
+	// partChecksums holds those of PartBodies.
+	partChecksums []uint32
+	uploadedAt    time.Time // start of the body's upload
+	readyAt       time.Time
+	Segment
 }
 
 // release marks the entry as appended or skipped, and frees its bytes.
 func (e *entry) release() {
-	e.state, e.body, e.waitingBody, e.partBodies, e.resources, e.dateRanges = stateDone, nil, nil, nil, entryResources{}, nil
+	e.state, e.Segment, e.waitingBody, e.alternative, e.dateRanges = stateDone, Segment{}, nil, nil, nil
 }
 
 // update applies a later listing of e.
@@ -88,7 +79,7 @@ func (e *entry) update(listed listedEntry) {
 	}
 }
 
-// history holds what one source listed between two encoder restarts.
+// history holds what one run listed in one source.
 type history struct {
 	path                 string   // of its source
 	entries              []*entry // ascending by number; not empty
@@ -103,13 +94,13 @@ type history struct {
 	// floor is the least number that may still be appended.
 	floor uint64
 	// listedCount is the entry count of the newest listing, and lastOrder its upload order.
-	listedCount  int
-	lastOrder    uint64
-	firstOrder   uint64
-	firstListing *listing
-	startedAt    time.Time
-	isEnded      bool // the encoder sent EXT-X-ENDLIST
-	isClosed     bool // a later history exists
+	listedCount               int
+	lastOrder                 uint64
+	firstOrder                uint64
+	firstListing, lastListing *listing
+	startedAt                 time.Time
+	isEnded                   bool // the encoder sent EXT-X-ENDLIST
+	isClosed                  bool // a later history exists
 	// reusesNames is true once two entries had different bodies under one path.
 	reusesNames bool
 	// hasRepeatedStart is true if a listing of only the first segment of its process has followed the last advance
@@ -117,10 +108,34 @@ type history struct {
 	hasRepeatedStart bool
 	// continuedAt is when the newest listing arrived that reached the last number.
 	continuedAt time.Time
+	// suppliedAt is when an entry last became ready.
+	suppliedAt time.Time
 	// reorderedAt is when an entry last became ready after a later one.
 	reorderedAt time.Time
 
-	process *process
+	// runID is the run identifier of its uploads, or "". isPulled is true if applySegments supplies its segments.
+	runID    string
+	isPulled bool
+	// files holds the sections and keys that the run owns, by path.
+	files map[string]*file
+	// foreignChecksums holds, by path, the checksum of the last file that another run has claimed.
+	foreignChecksums map[string]uint32
+	// mayHaveEnded is true after an EXT-X-ENDLIST that a newer run may have sent instead.
+	mayHaveEnded bool
+	clock        mediaClock
+	// isSplit is true if a break in the timestamps began it.
+	isSplit bool
+	// multivariant is the playlist with which its first segments were appended.
+	multivariant *uploadedMultivariant
+	// isWithheld is set by withholdDisplacedMedia.
+	isWithheld bool
+	// encoderStartedAt and isContinuation become the fields of each sequencer.Run that it starts.
+	encoderStartedAt time.Time
+	isContinuation   bool
+	// decryptedCount counts the consecutive segments that their AES-128 keys decrypted, and stays at minDecryptedCount.
+	// hasDecryptedBeforeRestore is true if it reached that in an earlier process of the publisher.
+	decryptedCount            int
+	hasDecryptedBeforeRestore bool
 	// restart describes the previous history. It is nil for the first history of a source.
 	restart *restart
 	// firstBodyOrder is the upload order of the first paired body, or 0, and firstBodyAt its start.
@@ -169,7 +184,7 @@ func (h *history) isFull() bool {
 	readyCount, byteCount := 0, 0
 	for _, waiting := range h.listEntriesBefore(h.getLastNumber() + 1) {
 		if waiting.state == stateReady {
-			readyCount, byteCount = readyCount+1, byteCount+len(waiting.body)
+			readyCount, byteCount = readyCount+1, byteCount+len(waiting.Body)
 		}
 	}
 	return readyCount >= maxListedCount || byteCount > maxReadyBytes
@@ -220,12 +235,11 @@ func (h *history) raiseFloor(number uint64) {
 
 // merge adds the entries of received that the history does not have. Listings may arrive in any order.
 func (h *history) merge(received *listing) {
-	defer h.updateClock(received)
 	if len(h.entries) == 0 || received.getLastNumber() > h.getLastNumber() {
 		h.playlistTags, h.holdBack = slices.Concat(received.playlistTags, h.findHeaderTags(received)), received.holdBack
 		h.listedCount, h.lastOrder = len(received.entries), max(h.lastOrder, received.order)
-		h.hasRepeatedStart = false
-	} else if last := h.getLastEntry(); len(received.entries) == 1 && !received.isEnded && received.getFirstNumber() == h.process.first.firstListing.getFirstNumber() {
+		h.lastListing, h.hasRepeatedStart = received, false
+	} else if last := h.getLastEntry(); len(received.entries) == 1 && !received.isEnded && received.getFirstNumber() == h.firstListing.getFirstNumber() {
 		h.hasRepeatedStart = h.hasRepeatedStart || received.getArrivalTime().Sub(last.arrivedAt) > last.duration*3/4
 	}
 	if len(h.entries) == 0 || received.getLastNumber() >= h.getLastNumber() {
@@ -233,10 +247,20 @@ func (h *history) merge(received *listing) {
 		h.continuedAt = getLaterTime(h.continuedAt, received.receivedAt)
 	}
 	h.mergeOpenEntry(received)
+	alternative := received.alternative
+	if len(h.entries) > 0 && h.getLastEntry().state == statePending {
+		alternative = cmp.Or(alternative, h.getLastEntry().alternative) // The run that may have listed that entry may have gone on.
+	}
 	var followingDuration time.Duration
 	for _, listed := range slices.Backward(received.entries) {
 		if index, found := h.search(listed.number); !found {
-			added := &entry{listedEntry: listed, listedAt: received.receivedAt, listedOrder: received.order, arrivedAt: received.getArrivalTime(), followingDuration: followingDuration}
+			added := &entry{
+				listedEntry: listed, listedAt: received.receivedAt, listedOrder: received.order, arrivedAt: received.getArrivalTime(),
+				followingDuration: followingDuration,
+			}
+			if alternative != nil && listed.number > alternative.getLastNumber() {
+				added.alternative = alternative
+			}
 			if listed.number < h.floor {
 				added.release()
 			}

@@ -150,7 +150,7 @@ func FuzzResolvedPathsAreValid(f *testing.F) {
 		f.Add(uri)
 	}
 	f.Fuzz(func(t *testing.T, uri string) {
-		paths, err := uriResolver{"final", "v/a.m3u8"}.resolveMedia(uri)
+		paths, err := uriResolver{stream: "final", playlistPath: "v/a.m3u8"}.resolveMedia(uri)
 		for _, path := range paths {
 			if err == nil && len(path) <= maxPathLength && validatePath(path) != nil {
 				t.Fatalf("%q resolves to the invalid path %q", uri, path)

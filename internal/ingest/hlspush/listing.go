@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/sequencer"
 )
 
@@ -32,8 +33,11 @@ type listing struct {
 	trailingDateRanges                   []string
 	targetDuration, holdBack, partTarget time.Duration
 	isEnded                              bool
-	order                                uint64
-	receivedAt                           time.Time
+	runID                                string
+	// alternative is a superseded history whose run may have sent it instead of the newest, or nil.
+	alternative *history
+	order       uint64
+	receivedAt  time.Time
 	// queueDelay is how long before receivedAt the encoder may have written it.
 	queueDelay time.Duration
 	// readDelay is how long before receivedAt its upload arrived.
@@ -61,6 +65,8 @@ type listedEntry struct {
 	// dateRanges holds the newest EXT-X-DATERANGE lines that precede the entry's URI in the playlist.
 	dateRanges []string
 	parts      []listedPart
+	// frame is the byte range of an entry of an I-frame playlist.
+	frame playlist.Part
 	// hasEncryptedParts is true for AES-128, which pads each part, so that only the whole segment can be relayed.
 	hasEncryptedParts bool
 }
@@ -105,6 +111,12 @@ func newListing(media *playlist.Media, base uriResolver) (*listing, error) {
 	if result.trailingDateRanges, err = appendDateRanges(nil, media.TrailingTags); err != nil {
 		return nil, err
 	}
+	var ranges []playlist.Part
+	if slices.Contains(media.PlaylistTags, "#EXT-X-I-FRAMES-ONLY") && !base.isPulled {
+		if ranges, err = TakeByteRanges(media); err != nil {
+			return nil, err
+		}
+	}
 	indexByPath := map[string]int{}
 	var dateRanges []string
 	var nextTime time.Time
@@ -132,6 +144,12 @@ func newListing(media *playlist.Media, base uriResolver) (*listing, error) {
 		if index == len(media.Entries) {
 			listed.dateRanges, result.open = dateRanges, &listed
 			break
+		}
+		if ranges != nil {
+			listed.frame.Offset, listed.frame.Length = ranges[index].Offset, ranges[index].Length
+			if listed.hasEncryptedParts && listed.frame.Length > 0 {
+				return nil, fmt.Errorf("EXT-X-BYTERANGE with AES-128 is %w: push each I-frame as its own file", ErrUnsupported)
+			}
 		}
 		if earlier, isListed := indexByPath[listed.getPath()]; isListed {
 			listed.isListedTwice, result.entries[earlier].isListedTwice = true, true
@@ -174,7 +192,7 @@ func newListedEntry(parsed playlist.Entry, base uriResolver) (listedEntry, error
 		return listed, fmt.Errorf("EXTINF of %s is %w: the limit is %s", parsed.Duration, ErrUnsupported, maxSegmentDuration)
 	case len(parsed.Title) > maxTagBytes:
 		return listed, fmt.Errorf("EXTINF title of %d bytes exceeds the limit of %d", len(parsed.Title), maxTagBytes)
-	case parsed.Map.Has("BYTERANGE"):
+	case parsed.Map.Has("BYTERANGE") && !base.isPulled:
 		return listed, fmt.Errorf("EXT-X-MAP with BYTERANGE is %w: push the initialization section as its own file", ErrUnsupported)
 	}
 	if err := listed.setParts(parsed, base); err != nil {
@@ -201,17 +219,14 @@ func newListedEntry(parsed playlist.Entry, base uriResolver) (listedEntry, error
 func newListedKeys(keys []playlist.Attributes, number uint64, base uriResolver) ([]listedKey, error) {
 	var listed []listedKey
 	for _, key := range keys {
-		// Without IV, clients would use the public MSN instead of number (HLS section 5.2).
-		if !key.Has("IV") && playlist.GetKeyFormat(key) == playlist.IdentityKeyFormat {
-			key = key.With(playlist.Attribute{Name: "IV", Value: fmt.Sprintf("0x%032X", number)})
-		}
+		var resource *segment.Resource
 		paths, err := base.resolve(key.Get("URI"))
 		if err == nil {
-			key = key.Without("URI")
+			resource = &segment.Resource{}
 		} else if !errors.Is(err, errExternalURI) {
 			return nil, fmt.Errorf("EXT-X-KEY: %w", err)
 		}
-		attributes := key.String()
+		attributes := NewKey(key, number, resource).Attributes
 		if len(attributes) > maxTagBytes {
 			return nil, fmt.Errorf("EXT-X-KEY of %d bytes exceeds the limit of %d", len(attributes), maxTagBytes)
 		}
@@ -241,4 +256,11 @@ func filterTags(tags []string) ([]string, error) {
 		return nil, fmt.Errorf("tags of %d bytes exceed the limit of %d", byteCount, maxTagBytes)
 	}
 	return kept, nil
+}
+
+func (l *listing) getArrivalTime() time.Time { return l.receivedAt.Add(-l.readDelay) }
+
+// usesFile reports whether path is the section or a key of e.
+func (e *listedEntry) usesFile(path string) bool {
+	return slices.Contains(e.initPaths, path) || e.usesKey(path)
 }

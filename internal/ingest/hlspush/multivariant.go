@@ -53,7 +53,7 @@ func (m *uploadedMultivariant) addItem(item playlist.Item, base uriResolver) err
 			if err != nil {
 				return fmt.Errorf("%s: %w", item.Tag, err)
 			}
-			if added.Rendition = trimQuery(paths[0]); item.Tag == playlist.TagMedia {
+			if _, added.Rendition = splitRunID(trimQuery(paths[0])); item.Tag == playlist.TagMedia {
 				m.mediaTypes[added.Rendition] = item.Attributes.Get("TYPE")
 			}
 			if !m.lists(added.Rendition) {
@@ -121,9 +121,11 @@ func (a *Adapter) setUploadedMultivariant(uploaded *uploadedMultivariant) {
 // getApplicableMultivariant returns the encoder's multivariant playlist, or nil
 // if there is none or the encoder pushes none of its media playlists any more.
 func (a *Adapter) getApplicableMultivariant(now time.Time) *uploadedMultivariant {
-	for path, current := range a.sources {
-		if a.uploaded.lists(path) && a.isActive(current, now) {
-			return a.uploaded
+	for _, ladder := range []*uploadedMultivariant{a.uploaded, a.displaced} {
+		for path, current := range a.sources {
+			if ladder.lists(path) && a.isActive(current, now) {
+				return ladder
+			}
 		}
 	}
 	return nil
@@ -144,15 +146,15 @@ func (a *Adapter) getMultivariant(now time.Time) *segment.Multivariant {
 			return !current.hasPaired || a.names[current.path] == "" || a.isFromEarlierRun(current) && !current.hasReady()
 		})
 	}
-	if a.multivariant != nil && (uploaded != nil) == a.isMultivariantUploaded && slices.Equal(sources, a.synthesisedSources) {
+	if a.multivariant != nil && uploaded == a.described && slices.Equal(sources, a.synthesisedSources) {
 		return a.multivariant
 	}
-	if a.isMultivariantUploaded, a.synthesisedSources = uploaded != nil, sources; uploaded == nil {
+	if a.described, a.synthesisedSources = uploaded, sources; uploaded == nil {
 		a.multivariant = a.synthesiseMultivariant(sources)
 		return a.multivariant
 	}
 	a.assignNames(now)
-	a.multivariant = a.uploaded.describe(a.names)
+	a.multivariant = uploaded.describe(a.names)
 	return a.multivariant
 }
 

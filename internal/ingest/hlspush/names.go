@@ -25,7 +25,7 @@ func (a *Adapter) assignNames(now time.Time) {
 	if len(a.names) > 2*MaxRenditionCount {
 		maps.DeleteFunc(a.names, func(namedPath, _ string) bool { return !slices.Contains(paths, namedPath) })
 	}
-	unnamed := slices.DeleteFunc(slices.Compact(paths), func(candidate string) bool { return a.names[candidate] != "" || a.isStandby(candidate) })
+	unnamed := slices.DeleteFunc(slices.Compact(paths), func(candidate string) bool { return a.names[candidate] != "" || a.isDisplaced(candidate) })
 	for _, unnamedPath := range unnamed {
 		name, longName := deriveNames(unnamedPath)
 		// An encoder that restarts in a new directory keeps its renditions.
@@ -121,7 +121,7 @@ func sanitiseName(name string) string {
 func (a *Adapter) ListRenditionNames() []string {
 	var names []string
 	for playlistPath := range a.sources {
-		if shortName, _ := deriveNames(playlistPath); !a.isStandby(playlistPath) {
+		if shortName, _ := deriveNames(playlistPath); !a.isDisplaced(playlistPath) {
 			names = append(names, cmp.Or(a.names[playlistPath], shortName))
 		}
 	}

@@ -45,9 +45,9 @@ func (a *Adapter) repairOutageSegment(owner *source, current *history, next *ent
 	if next.duration <= usualDuration+maxFrameDuration {
 		return true
 	}
-	intact, isKnown := findIntactFragment(next.body, usualDuration)
+	intact, isKnown := findIntactFragment(next.Body, usualDuration)
 	if !isKnown {
-		intact, isKnown = findIntactPackets(next.body, usualDuration)
+		intact, isKnown = findIntactPackets(next.Body, usualDuration)
 	}
 	if !isKnown && playlist.RoundToSeconds(next.duration) > 1 && max(slices.Max(durations), a.restored.LongestDurations[owner.path]) <= next.duration*11/20 {
 		a.output.ReportProblem("segment %s was not published: it spans the publisher's outage and lasts %s, at least twice the usual duration; "+
@@ -57,10 +57,11 @@ func (a *Adapter) repairOutageSegment(owner *source, current *history, next *ent
 	if intact.duration == 0 || intact.duration+maxFrameDuration >= next.duration {
 		return true
 	}
-	if next.outage = (sequencer.Outage{Duration: next.duration - intact.duration, HasLostVideo: intact.size < len(next.body)}); next.outage.HasLostVideo {
+	next.outage = sequencer.Outage{Duration: next.duration - intact.duration, HasLostVideo: intact.size < len(next.Body)}
+	if next.outage.HasLostVideo {
 		a.output.ReportProblem("the last %s of segment %s were not published: the encoder discarded their keyframes during the publisher's outage",
 			next.outage.Duration.Round(time.Millisecond), next.getPath())
-		next.body = next.body[:intact.size]
+		next.Body = next.Body[:intact.size]
 	}
 	return true
 }

@@ -139,16 +139,13 @@ func checkOverlaps(t *testing.T, check func(t *testing.T, settings overlap, rand
 	}
 }
 
-func TestFirstEncoderKeepsItsLadderAfterASecondOne(t *testing.T) {
+func TestFirstEncoderResumesWithItsLadderAfterASecondOne(t *testing.T) {
 	checkOverlaps(t, func(t *testing.T, settings overlap, random *rand.Rand) {
 		settings.secondStop = settings.secondStart + time.Duration(1+random.IntN(15))*time.Second
-		settings.firstStop = 30 * time.Second
+		settings.firstStop = settings.secondStop.Truncate(time.Second) + 10*time.Second
 		f := runOverlap(t, settings)
 		f.expectMatchingResources()
-		f.expectLastSegments("x", settings.firstStop, 28-int(settings.secondStart/time.Second), "a", "b")
-		if actual := f.describe("c"); actual != "" {
-			t.Errorf("expected no record of rendition c, got %s", actual)
-		}
+		f.expectLastSegments("x", settings.firstStop, 8, "a", "b")
 	})
 }
 
@@ -196,11 +193,8 @@ func TestRestartedPublisherGivesNeitherEncoderTheFilesOfTheOther(t *testing.T) {
 		settings.firstStop = (settings.restartAt + 10*time.Second).Truncate(time.Second)
 		settings.secondStop = settings.firstStop + time.Duration(random.IntN(2)*8-2)*time.Second
 		f := runOverlap(t, settings)
-		if f.expectMatchingResources(); settings.secondStop < settings.firstStop {
-			f.expectLastSegments("x", settings.firstStop, 6, "a", "b")
-		} else {
-			f.expectProblem("restart the encoder")
-		}
+		f.expectMatchingResources()
+		f.expectProblem("restart the encoder")
 	})
 }
 

@@ -41,7 +41,7 @@ func TestOverlappingEncodersKeepTheirOwnSectionsAndKeys(t *testing.T) {
 					main.run(3)
 					f.expectMatchingResources()
 					f.expect("")
-					expected := strings.ReplaceAll(formatBodies("x", leadCount+3, main.next-3)+" | "+formatBodies("x", main.next-3, main.next), "%", "a")
+					expected := strings.ReplaceAll(formatBodies("x", leadCount+overlapCount+1, main.next-3)+" | "+formatBodies("x", main.next-3, main.next), "%", "a")
 					if actual := f.describe("a"); !strings.HasSuffix(actual, expected) {
 						t.Errorf("expected the suffix %s, got %s", expected, actual)
 					}

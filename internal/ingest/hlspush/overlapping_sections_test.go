@@ -71,7 +71,7 @@ func TestStoppedSecondEncoderLeavesNoSection(t *testing.T) {
 	if actual := f.describe("a"); !strings.HasPrefix(actual, "xa100 xa101 xa102 xa103 xa104 ") || !strings.HasSuffix(actual, "xa114 xa115 xa116") {
 		t.Fatalf("expected the first encoder's segments before and after the overlap, got %s", actual)
 	}
-	testutil.ExpectFailure(t, "N396", f.findWrongSection())
+	testutil.Must(t, f.findWrongSection())
 }
 
 // Both processes list three segments, and y lists each number 780 ms before x. x stops with a short segment 106, 40 ms before y lists it.
@@ -108,8 +108,9 @@ func TestSuccessorKeepsItsSectionIfTheLastPlaylistStartsAtItsFirstNumber(t *test
 	}
 	f.advance(time.Second)
 
-	if actual := f.describe("a"); !strings.HasPrefix(actual, "xa100 xa101 xa102 xa103 ") || !strings.HasSuffix(actual, "ya114 ya115 ya116") {
-		t.Fatalf("expected the first encoder's segments and then the second one's, got %s", actual)
+	if actual := f.describe("a"); !strings.HasPrefix(actual, "xa100 xa101 xa102 xa103 ") {
+		t.Fatalf("expected the first encoder's segments, got %s", actual)
 	}
-	testutil.ExpectFailure(t, "N399", f.findWrongSection())
+	testutil.Must(t, f.findWrongSection())
+	f.expectProblem(conflictAdvice) // Nothing tells which process has ended. TestOverlapAtOneNumberIsDecidedByTimestamps has timestamps.
 }

@@ -3,7 +3,6 @@ package hlspush
 import (
 	"cmp"
 	"errors"
-	"hash/crc32"
 	"math"
 	"slices"
 	"time"
@@ -22,10 +21,20 @@ const (
 // pairEntries pairs every pending entry of current whose body and resources have arrived.
 func (a *Adapter) pairEntries(owner *source, current *history, now time.Time) {
 	for _, pending := range current.listEntriesBefore(current.getLastNumber() + 1) {
-		if pending.state != statePending || pending.isGap {
+		if pending.state != statePending || pending.isGap || current.isPulled {
 			continue
 		}
-		a.pairEntry(owner, current, pending, now)
+		body := a.findBody(owner, current, pending, now)
+		if body != nil && !pending.isRepetition && current.isBrokenBy(&pending.listedEntry, 0, body) {
+			if a.isBreakConfirmed(current, pending, body, now) && pending.number > current.clock.number {
+				owner.splitHistory(pending)
+				return
+			}
+			body = nil
+		}
+		if body != nil {
+			a.pairBody(owner, current, pending, body, now)
+		}
 		if pending.state == statePending && !errors.Is(pending.resourceError, errReplaced) && now.Sub(pending.listedAt) > 2*a.getReorderTimeout() {
 			a.reportPending(owner, current, pending)
 		}
@@ -33,18 +42,22 @@ func (a *Adapter) pairEntries(owner *source, current *history, now time.Time) {
 }
 
 // findBody returns the file that pending lists, or nil if none can be used yet.
-func (a *Adapter) findBody(current *history, pending *entry, now time.Time) *file {
+func (a *Adapter) findBody(owner *source, current *history, pending *entry, now time.Time) *file {
 	path := a.files.resolvePath(pending.paths)
 	body := a.files.files[path]
 	pending.isSettling = false
 	joined, partBodies, partTimeout := a.joinParts(current, pending, now)
-	if pending.partBodies = partBodies; joined != nil {
+	if pending.PartBodies = partBodies; joined != nil {
 		body = joined
 	} else if now.Sub(pending.listedAt) < partTimeout {
 		pending.isSettling = true
 		return nil
 	} else if a.files.isUploading(path, cmp.Or(body, &file{}).order, math.MaxUint64) {
 		return nil
+	}
+	if earlier := a.files.paired.find(path); joined == nil && body != nil && earlier != nil && earlier.checksum == body.checksum &&
+		current.listsPathBefore(pending) && body.startedAt.Before(current.entries[max(0, current.countEntriesBefore(pending)-1)].listedAt) {
+		body = nil // It repeats the upload of the previous cycle of names.
 	}
 	if pending.isRepetition = false; body == nil {
 		if shared := a.findSharedBody(current, pending, path); shared != nil {
@@ -54,13 +67,16 @@ func (a *Adapter) findBody(current *history, pending *entry, now time.Time) *fil
 		pending.isRepetition = body != nil
 		return body
 	}
+	if body = a.attributeBody(owner, current, pending, body.listVersions(), now); body == nil {
+		return nil
+	}
 	delay, isUsable := a.computePairingDelay(current, pending, body)
-	if a.hasNewSection(current, pending) {
-		// Two encoders that number their segments by the clock may send one name at once.
-		isUsable = isUsable && body.measureReplacementInterval() >= pending.duration/2 && !a.sources[current.path].isListedByAnotherProcess(pending, current)
-		if len(current.process.files) > 0 || current.restart != nil && pending.number >= current.restart.lastNumber {
-			delay = max(delay, settleDelay)
-		}
+	if current.isClosed {
+		isUsable = isUsable && !isLateBody(pending, body) && !isEarlyBody(pending, body)
+	}
+	isOnTime := !isEarlyBody(pending, body) && !isLateBody(pending, body)
+	if current.clock.isConfirmed && current.compareTimestamp(&pending.listedEntry, 0, body) == continuityKept && isOnTime {
+		delay = 0
 	}
 	pending.isSettling = now.Sub(getLaterTime(pending.listedAt, body.completedAt)) < delay && !a.isDraining
 	if pending.isSettling || !isUsable && !pending.isListedTwice {
@@ -69,77 +85,29 @@ func (a *Adapter) findBody(current *history, pending *entry, now time.Time) *fil
 	return body
 }
 
-func (a *Adapter) pairEntry(owner *source, current *history, pending *entry, now time.Time) {
-	if body := a.findBody(current, pending, now); body != nil {
-		a.pairBody(owner, current, pending, body, now)
-	}
-}
-
-// pairSupersededEntries pairs the entries of closed histories that were waiting to see whether another process had replaced
-// their initialization section. One has appeared, so they get their own.
-func (a *Adapter) pairSupersededEntries(owner *source, now time.Time) {
-	for _, closed := range owner.histories[:len(owner.histories)-1] {
-		for _, pending := range closed.listEntriesBefore(closed.getLastNumber() + 1) {
-			if pending.state == statePending && (pending.wasHeld || pending.isSettling && a.hasNewSection(closed, pending)) && pending.waitingBody == nil && !pending.isGap {
-				a.pairHeldEntry(owner, closed, pending, now)
-			}
-			isWaiting := errors.Is(pending.resourceError, errReplaced) || errors.Is(pending.resourceError, errUploading)
-			// With numbers from the clock, the body may be the first of the new process.
-			if pending.state != statePending || !isWaiting || pending.awaitedKeys != nil || owner.hasProcessThatStartsWith(pending, closed) {
-				continue
-			}
-			body, section := pending.waitingBody, a.files.files[a.files.resolvePath(pending.initPaths)]
-			if stored := a.files.files[body.path]; section != nil && section.order < max(body.order, pending.listedOrder) && (stored == nil || stored.checksum == body.checksum) {
-				a.pairBody(owner, closed, pending, body, now)
-			}
-		}
-	}
-}
-
-// hasProcessThatStartsWith reports whether a process that began after that of listing has listed the path of pending first.
-func (s *source) hasProcessThatStartsWith(pending *entry, listing *history) bool {
-	return slices.ContainsFunc(slices.Concat(s.superseded, s.histories), func(other *history) bool {
-		first := other.process.first
-		return first.firstOrder > listing.process.first.firstOrder && first.firstListing.entries[0].getPath() == pending.getPath()
-	})
-}
-
-// pairHeldEntry pairs pending, whose wait the start of another process has ended, with the body that came with its listing.
-func (a *Adapter) pairHeldEntry(owner *source, closed *history, pending *entry, now time.Time) {
-	body := a.findBody(closed, pending, now.Add(settleDelay)) // No further upload can be awaited.
-	if body != nil && body.replacedAt.IsZero() && body.startedAt.Sub(pending.listedAt) < settleDelay && !owner.hasProcessThatStartsWith(pending, closed) {
-		a.pairBody(owner, closed, pending, body, now)
-	}
-}
-
 func (a *Adapter) pairBody(owner *source, current *history, pending *entry, body *file, now time.Time) {
 	if !owner.isVerified {
 		a.verifyRestoredFiles(owner, pending, body)
 		a.adoptUnusedFiles(owner, pending, now)
 	}
-	var resources entryResources
-	if resources, pending.resourceError = a.collectResources(current, pending, body, now); pending.resourceError != nil {
+	var bound Segment
+	bound, pending.resourceError = a.bindResources(current, pending, body, now)
+	sectionPath := a.files.resolvePath(pending.initPaths)
+	if current.updateClock(pending, body, cmp.Or(current.files[sectionPath], a.files.files[sectionPath])); pending.resourceError != nil {
 		if pending.waitingBody == nil || pending.waitingBody.checksum != body.checksum {
 			pending.isReported = false // An earlier report did not concern body.
 		}
 		body.needsNoReport, pending.waitingBody = body.needsNoReport || pending.isReported, body
 		return
 	}
-	if pending.partBodies == nil {
-		pending.partBodies = a.splitSegment(current, pending, body.data, now)
+	if pending.PartBodies == nil {
+		pending.PartBodies = a.splitSegment(current, pending, body.data, now)
 	}
-	if len(pending.partBodies) > 0 {
-		pending.firstPartChecksum = crc32.ChecksumIEEE(pending.partBodies[0])
-	}
-	a.discardDuplicates(current, pending, now)
+	bound.Run, bound.Number, bound.Body, bound.PartBodies = current.runID, pending.number, body.data, pending.PartBodies
+	isWhole := a.files.files[body.path] != nil
 	a.keepPairedBody(current, pending, body)
-	current.process.fragmentOffset.record(pending.number, body.data)
-	if newest := current.findLastReady(); newest != nil && newest.number > pending.number {
-		current.reorderedAt = now
-	}
-	pending.state, pending.isPaired, pending.readyAt, pending.bodyOrder = stateReady, true, now, body.order
-	pending.body, pending.checksum, pending.uploadedAt, pending.resources = body.data, body.checksum, body.getArrivalTime(), resources
-	a.measureSource(owner, pending)
+	a.discardDuplicates(current, pending, isWhole, now)
+	a.acceptSegment(owner, current, pending, bound, body, now)
 	if pending.isRepetition {
 		pending.uploadedAt = pending.listedAt
 		return
@@ -167,14 +135,15 @@ func (a *Adapter) computePairingDelay(current *history, pending *entry, body *fi
 	if isFromEarlierRun(a.newestRun, pending, body) || isFromLaterRun(current, pending, body) {
 		return 0, false
 	}
-	if previous := current.findEntry(pending.number - 1); current.process.hasReturned && previous != nil && body.replacedAt.After(previous.listedAt) && body.order > pending.listedOrder {
-		return 0, false // Each of two encoders has sent a body for the entry.
-	}
 	followsRunStart := current.hasJoinedLate() && body.startedAt.After(current.run.startedAt)
 	if current.restart == nil || body.order > current.firstOrder || followsRunStart {
 		isSecondUpload := !body.replacedAt.IsZero() || a.files.isUploading(body.path, 0, body.order)
 		if isSecondUpload && body.order > current.lastOrder && pending.number < current.getLastNumber() {
 			return settleDelay, true // The names may have wrapped, which the next listing would show.
+		}
+		precedesListing := pending.listedAt.Sub(body.completedAt) > pending.followingDuration+settleDelay
+		if current.listsPathBefore(pending) && precedesListing && current.irregularCount < maxIrregularCount {
+			return settleDelay, true // It may be a late upload of the previous cycle of names.
 		}
 		if (isEarlyBody(pending, body) || isLateBody(pending, body)) && current.irregularCount < maxIrregularCount {
 			return settleDelay, true
@@ -228,27 +197,6 @@ func (h *history) isBodyOfEarlierEntry(pending *entry, body *file) bool {
 	})
 }
 
-// hasNewSection reports whether another process has used or sent other bytes for the initialization section of pending,
-// and its current bytes first arrived at most two segments before pending.
-func (a *Adapter) hasNewSection(current *history, pending *entry) bool {
-	section := a.files.files[a.files.resolvePath(pending.initPaths)]
-	if section == nil || pending.discontinuity || pending.arrivedAt.Sub(section.changedAt.Add(-section.queueDelay)) > 2*pending.duration {
-		return false
-	}
-	return slices.ContainsFunc(append(slices.Clip(a.sources[current.path].superseded), current), func(other *history) bool {
-		used := other.process.files[section.path].file
-		return used != nil && used.checksum != section.checksum
-	})
-}
-
-// isListedByAnotherProcess reports whether a process other than that of current listed the path of pending at about the same time.
-func (s *source) isListedByAnotherProcess(pending *entry, current *history) bool {
-	return slices.ContainsFunc(slices.Concat(s.superseded, s.histories), func(other *history) bool {
-		listed := other.findEntry(pending.number)
-		return other.process != current.process && listed != nil && listed.getPath() == pending.getPath() && listed.arrivedAt.Sub(pending.arrivedAt).Abs() < settleDelay
-	})
-}
-
 // isFromEarlierRun reports whether body arrived too early for pending, and before the restart that another source has
 // shown. The previous process sent it under the same name, and the playlist that listed it was lost.
 func isFromEarlierRun(newest *run, pending *entry, body *file) bool {
@@ -278,7 +226,10 @@ func isLateBody(pending *entry, body *file) bool {
 // reportPending reports, once, why pending is not paired.
 func (a *Adapter) reportPending(owner *source, current *history, pending *entry) {
 	switch {
-	case pending.isReported, pending.isGap:
+	case pending.state == stateReady:
+		a.output.ReportProblem("segment %s was not published: two encoders upload the stream, and the newer one is published; "+
+			"stop one, or use a second publisher for a standby", pending.getPath())
+	case pending.isReported, pending.isGap, current.isPulled:
 	case pending.resourceError != nil:
 		a.output.ReportProblem("segment %s cannot be published: %v", pending.getPath(), pending.resourceError)
 	case current.restart == nil && pending.listedOrder == current.firstOrder:
@@ -299,8 +250,18 @@ func (a *Adapter) measureSource(owner *source, paired *entry) {
 	if owner.peakBitrate > 0 && paired.duration < owner.targetDuration/4 {
 		return
 	}
-	if bitrate := int(8 * float64(len(paired.body)) / max(paired.duration.Seconds(), 0.1)); bitrate > owner.peakBitrate {
+	if bitrate := int(8 * float64(len(paired.Body)) / max(paired.duration.Seconds(), 0.1)); bitrate > owner.peakBitrate {
 		owner.peakBitrate = bitrate + bitrate/10 // The margin avoids a new playlist for each small increase.
 		a.multivariant = nil
 	}
+}
+
+func (h *history) countEntriesBefore(pending *entry) int {
+	index, _ := h.search(pending.number)
+	return index
+}
+
+// listsPathBefore reports whether the encoder's names have wrapped, so that an earlier entry of h has the path of pending.
+func (h *history) listsPathBefore(pending *entry) bool {
+	return slices.ContainsFunc(h.entries[:h.countEntriesBefore(pending)], func(earlier *entry) bool { return earlier.getPath() == pending.getPath() })
 }

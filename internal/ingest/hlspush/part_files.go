@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"math"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -31,16 +32,18 @@ func (s *fileStore) findPart(part listedPart, now time.Time) *file {
 	var found file
 	if stored := s.files[path]; stored != nil {
 		found = *stored
+		found.earlier = nil
 	}
-	for order, uploadPath := range s.inFlight {
-		if uploadPath == path && order > found.order {
-			found = file{Upload: Upload{path: path, order: order, startedAt: now}, data: s.prefixes[order]}
+	for order, upload := range s.inFlight {
+		if upload.path == path && order > found.order {
+			found = file{Upload: Upload{path: path, order: order, startedAt: now, followsFailure: upload.followsFailure}, data: s.prefixes[order]}
 		}
 	}
 	if part.length == 0 && found.completedAt.IsZero() || part.offset+part.length > int64(len(found.data)) {
 		return nil
 	}
 	if part.length > 0 {
+		found.tracks = nil
 		found.data, found.completedAt = found.data[part.offset:part.offset+part.length], cmp.Or(found.completedAt, now)
 	}
 	return &found
@@ -67,13 +70,25 @@ func (s *fileStore) hasIncompleteUploadAfter(paths []string, order uint64) bool 
 // findOwnPart is findPart for a part of pending, an entry of current. It ignores the files of other encoder processes.
 func (a *Adapter) findOwnPart(current *history, pending *entry, part listedPart, now time.Time) *file {
 	found := a.files.findPart(part, now)
-	if found == nil || part.length > 0 {
+	if found == nil {
+		return nil
+	} else if part.length > 0 {
+		// After a failed upload, other bytes in the first part are those of a restarted encoder.
+		first := a.files.findPart(pending.parts[0], now)
+		appended := current.appended.bodies
+		hasOtherStart := len(appended) > 0 && first != nil && !bytes.Equal(first.data, appended[0])
+		if found.followsFailure && pending.number == current.floor && hasOtherStart {
+			return nil
+		}
 		return found
 	}
 	if restarted := current.findReplacedFirstPart(pending, &a.files); restarted != nil && found.order > restarted.order {
 		return nil
 	}
-	if current.isPartOfAnotherCycle(pending, part, found) {
+	isOverwritten := !found.replacedAt.IsZero() && pending != current.open && isLateBody(pending, found)
+	owner := a.sources[current.path]
+	isOfOtherRun := owner.isOpenedByOtherRun(current, pending, found) || owner.isLeftByOtherRun(current, pending, found)
+	if isOverwritten || isOfOtherRun || current.isPartOfAnotherCycle(pending, part, found) {
 		return nil
 	}
 	first := current.firstListing
@@ -99,8 +114,10 @@ func (h *history) isPartOfAnotherCycle(pending *entry, part listedPart, found *f
 			break
 		}
 		isFromEarlierCycle := other.number+2 < pending.number && found.order < next.listedOrder && next.listedOrder < pending.listedOrder && listsPart(other)
+		isRepeated := other.number < pending.number && part.length == 0 && pending.listedAt.Sub(found.completedAt) > other.duration &&
+			slices.Contains(other.partChecksums, found.checksum) && listsPart(other)
 		isFromLaterCycle := other.number > pending.number && found.order > other.listedOrder && listsPart(next)
-		if isFromEarlierCycle || isFromLaterCycle {
+		if isFromEarlierCycle || isRepeated || isFromLaterCycle {
 			return true
 		}
 	}
@@ -138,19 +155,19 @@ func (a *Adapter) joinParts(current *history, pending *entry, now time.Time) (jo
 			}
 			return nil, nil, settleDelay
 		}
-		if joined.completedAt.Sub(joined.replacedAt) < pending.duration*3/4 {
+		if joined.completedAt.Sub(joined.replacedAt) < pending.duration*3/4 || !current.continuesParts(bodies, pending, joined) {
 			return nil, nil, 0 // Two encoders have sent the part, so the others may be from either.
 		}
 		bodies = append(bodies, joined.data)
 	}
 	joined.path, joined.data = a.files.resolvePath(pending.paths), slices.Concat(bodies...)
-	joined.checksum = crc32.ChecksumIEEE(joined.data)
+	joined.checksum, joined.tracks = crc32.ChecksumIEEE(joined.data), nil
 	return joined, bodies, 0
 }
 
 // discardDuplicates removes the files of paired, whose media has been taken from some of them, and expects those that
 // have not arrived. They would otherwise look like the uploads of a restarted encoder.
-func (a *Adapter) discardDuplicates(current *history, paired *entry, now time.Time) {
+func (a *Adapter) discardDuplicates(current *history, paired *entry, isWhole bool, now time.Time) {
 	discard := func(paths []string) {
 		if path := a.files.resolvePath(paths); a.files.files[path] != nil {
 			a.files.remove(path)
@@ -163,7 +180,7 @@ func (a *Adapter) discardDuplicates(current *history, paired *entry, now time.Ti
 			discard(part.paths)
 		}
 	}
-	if paired.partBodies != nil {
+	if paired.PartBodies != nil && !isWhole {
 		discard(paired.paths)
 	}
 }
@@ -173,4 +190,25 @@ func (s *fileStore) takeDuplicate(upload Upload) (isExpected, isTimely bool) {
 	pairedAt, isExpected := s.duplicates[upload.path]
 	delete(s.duplicates, upload.path)
 	return isExpected, isExpected && upload.startedAt.Sub(pairedAt) < duplicateTimeout
+}
+
+// continuesParts reports whether the timestamp of next, if it has one, is that of the part of pending after bodies.
+func (h *history) continuesParts(bodies [][]byte, pending *entry, next *file) bool {
+	if len(bodies) == 0 {
+		return true
+	}
+	var section []byte
+	if owned := h.files[strings.Join(pending.initPaths[:min(1, len(pending.initPaths))], "")]; owned != nil {
+		section = owned.data
+	}
+	offset, isKnown := readClock(pending.number, &file{data: bodies[0]}, section).measureOffset(next)
+	return !isKnown || (offset-pending.measureParts(len(bodies))).Abs() < max(h.partTarget, 2*maxFrameDuration)
+}
+
+// measureParts returns the duration of the first partCount parts of e.
+func (e *listedEntry) measureParts(partCount int) (duration time.Duration) {
+	for _, part := range e.parts[:min(partCount, len(e.parts))] {
+		duration += part.duration
+	}
+	return duration
 }

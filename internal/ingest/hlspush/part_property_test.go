@@ -40,6 +40,7 @@ func generatePartUploads(rendition string, position int, omitsSegments bool) []s
 
 // TestReorderedAndLostPartsKeepTheInvariants runs one encoder process whose uploads are lost, or delayed by up to 5 s.
 func TestReorderedAndLostPartsKeepTheInvariants(t *testing.T) {
+	t.Parallel()
 	const firstFaultyNumber, lastFaultyNumber, segmentCount = 6, 10, 20
 	rapid.Check(t, func(t *rapid.T) {
 		f := newFixture(t)

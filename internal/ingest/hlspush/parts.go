@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/playlist"
@@ -91,6 +92,8 @@ func (h *history) mergeOpenEntry(received *listing) {
 		h.open = &entry{listedEntry: *received.open, listedAt: received.receivedAt, listedOrder: received.order}
 	} else if received.open.number == h.open.number && len(received.open.parts) > len(h.open.parts) {
 		h.open.parts = received.open.parts
+	} else if received.open.number == h.open.number {
+		h.open.isRelisted = true
 	}
 }
 
@@ -121,13 +124,10 @@ func (h *history) isOpenSegmentRestartedBy(received *listing, files *fileStore) 
 	if addsDiscontinuity && repeatsFile && files.hasIncompleteUpload(listed.parts[0].paths) {
 		return true
 	}
+	// A playlist that only grows is that of the same process, whose part another encoder has replaced.
+	repeatsFile = repeatsFile && (h.open.isRelisted || len(listed.parts) <= len(h.open.parts))
 	firstPart := files.findPart(listed.parts[0], received.receivedAt)
 	return (listed.number == received.getFirstNumber() || addsDiscontinuity || repeatsFile) && firstPart != nil && !bytes.Equal(firstPart.data, h.appended.bodies[0])
-}
-
-// isRestartDeclaredBy reports whether received restarts the partly appended segment of h after a new discontinuity.
-func (h *history) isRestartDeclaredBy(received *listing, files *fileStore) bool {
-	return h.isOpenSegmentRestartedBy(received, files) && h.findOpenEntry(received).discontinuity && !h.open.discontinuity
 }
 
 // isResumedWithParts reports whether received continues h after EXT-X-ENDLIST, with the first parts after a discontinuity.
@@ -138,7 +138,7 @@ func (h *history) isResumedWithParts(received *listing) bool {
 
 // emitOpenParts appends the parts that have arrived of the entry at the floor of current, except a segment's last.
 func (a *Adapter) emitOpenParts(owner *source, current *history, now time.Time) (err error) {
-	if current.anchor == nil || current.run != a.newestRun || owner.candidate != nil {
+	if current.anchor == nil || current.run != a.newestRun || current.isClosed || owner.candidate != nil {
 		return nil // The parts may be those of another encoder process.
 	}
 	pending, partCount := current.findEntry(current.floor), 0
@@ -148,19 +148,17 @@ func (a *Adapter) emitOpenParts(owner *source, current *history, now time.Time) 
 		partCount = len(pending.parts)
 	}
 	for index := len(current.appended.bodies); index < partCount && !pending.hasEncryptedParts; index++ {
-		body := a.findOwnPart(current, pending, pending.parts[index], now)
-		if body == nil || current.restart != nil && body.order < current.restart.lastOrder {
+		body := a.findOpenPart(owner, current, pending, index, now)
+		if body == nil {
 			break
-		}
-		isLate := body.startedAt.Sub(current.continuedAt) > max(settleDelay, pending.parts[index].duration)
-		if isLate && pending == current.open && pending.parts[index].length == 0 && !current.isEnded {
-			break // Only a further listing shows that the process that listed the part has also sent it.
 		}
 		media := current.appended.first
 		if index == 0 {
-			var resourceError error
-			if pending.resources, resourceError = a.collectResources(current, pending, body, now); resourceError != nil {
-				break // Pairing reports it.
+			if !current.isPulled {
+				var resourceError error
+				if pending.Segment, resourceError = a.bindResources(current, pending, body, now); resourceError != nil {
+					break // Pairing reports it.
+				}
 			}
 			a.output.Describe(a.getMultivariant(now))
 			media = a.buildMedia(owner, current, pending, a.locateEntry(owner, current, pending))
@@ -168,7 +166,7 @@ func (a *Adapter) emitOpenParts(owner *source, current *history, now time.Time) 
 			media.SourceNumber = new(pending.number)
 		}
 		media.Label, media.IngestedAt, media.HasMoreParts = "part "+body.path, body.getArrivalTime(), true
-		if pending.parts[index].length == 0 {
+		if pending.parts[index].length == 0 && !current.isPulled {
 			a.files.remove(body.path)
 			if index == 0 {
 				current.appended.firstPath = body.path
@@ -177,6 +175,32 @@ func (a *Adapter) emitOpenParts(owner *source, current *history, now time.Time) 
 		err = errors.Join(err, a.appendPart(current, media, pending.parts[index], body.data, now))
 	}
 	return errors.Join(err, a.closeAbandonedSegment(owner, current, now))
+}
+
+// findOpenPart returns the part index of pending, the entry at the floor of current, or nil unless it is known to be of that run.
+func (a *Adapter) findOpenPart(owner *source, current *history, pending *entry, index int, now time.Time) *file {
+	part := pending.parts[index]
+	if current.isPulled {
+		if index >= len(pending.PartBodies) {
+			return nil
+		}
+		return &file{Upload: Upload{path: strings.Join(part.paths, ""), startedAt: pending.uploadedAt}, data: pending.PartBodies[index]}
+	}
+	body := a.findOwnPart(current, pending, part, now)
+	precedesRestart := body != nil && current.restart != nil && body.order < current.restart.lastOrder
+	if body == nil || precedesRestart || !current.continuesParts(current.appended.bodies, pending, body) {
+		return nil
+	}
+	isBroken := current.isBrokenBy(&pending.listedEntry, pending.measureParts(index), body)
+	if !isBroken && len(current.entries) == 1 {
+		isBroken = current.compareTimestamp(&pending.listedEntry, pending.measureParts(index), body) == continuityBroken
+	}
+	// Only a further listing shows that the process that listed the part has also sent it.
+	isLate := body.startedAt.Sub(current.continuedAt) > max(settleDelay, part.duration) && pending == current.open && !current.isEnded
+	if isBroken || a.mayShareNames(owner, current, pending, now) || isLate && (part.length == 0 || body.followsFailure) {
+		return nil
+	}
+	return body
 }
 
 // closeAbandonedSegment appends an empty last part if the encoder has sent EXT-X-ENDLIST within the segment at the floor of
@@ -220,10 +244,10 @@ func (a *Adapter) appendPart(current *history, media sequencer.Media, part liste
 func (a *Adapter) appendSegment(current *history, listed *entry, media sequencer.Media, now time.Time) (err error) {
 	open := current.appended
 	defer func() { current.appended = openSegment{} }()
-	if !media.IsAbsent && len(listed.partBodies) > len(open.bodies) {
-		for index := len(open.bodies); index < len(listed.partBodies); index++ {
-			media.HasMoreParts = index+1 < len(listed.partBodies)
-			err = errors.Join(err, a.appendPart(current, media, listed.parts[index], listed.partBodies[index], now))
+	if !media.IsAbsent && len(listed.PartBodies) > len(open.bodies) {
+		for index := len(open.bodies); index < len(listed.PartBodies); index++ {
+			media.HasMoreParts = index+1 < len(listed.PartBodies)
+			err = errors.Join(err, a.appendPart(current, media, listed.parts[index], listed.PartBodies[index], now))
 		}
 		return err
 	}

@@ -1,6 +1,7 @@
 package hlspush
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -17,7 +18,9 @@ import (
 )
 
 const (
-	ingestPrefix  = "/ingest/"
+	ingestPrefix = "/ingest/"
+	// runPrefix starts an optional first directory that names the encoder process.
+	runPrefix     = "run="
 	maxPathLength = 512
 	// maxSuffixLength bounds the elements of a public address that can be part of an upload path.
 	maxSuffixLength = 6
@@ -91,7 +94,7 @@ func hasKnownExtension(uploadPath string) bool {
 
 // IsPlaylist classifies an upload by its extension or, if that is unknown, by its first line.
 func IsPlaylist(uploadPath string, data []byte) bool {
-	return HasPlaylistExtension(uploadPath) || !hasKnownExtension(uploadPath) && playlist.HasHeader(data)
+	return HasPlaylistExtension(uploadPath) || isManifest(uploadPath, data) || !hasKnownExtension(uploadPath) && playlist.HasHeader(data)
 }
 
 // getExtension returns the extension for the public name of uploadPath, or "".
@@ -106,6 +109,8 @@ func getExtension(uploadPath string) string {
 type uriResolver struct {
 	stream       string
 	playlistPath string
+	// isPulled makes each URI resolve to its file name, because no upload has to match it.
+	isPulled bool
 }
 
 // parseURI parses uri as encoders write it: they do not escape names such as "100%.ts", "12:00:00.ts" or "cam#1.ts".
@@ -130,6 +135,10 @@ func parseURI(uri string) (*url.URL, error) {
 // absolute URL that is not under /ingest/{stream}/. Errors omit the query and the user information, which may
 // hold credentials.
 func (r uriResolver) resolve(uri string) ([]string, error) {
+	if r.isPulled {
+		name, _, _ := strings.Cut(uri, "?")
+		return []string{strings.Clone(fmt.Sprintf("%.100s", path.Base(name)))}, nil
+	}
 	reference, err := parseURI(uri)
 	if err != nil {
 		return nil, err
@@ -178,4 +187,20 @@ func (r uriResolver) resolveMedia(uri string) ([]string, error) {
 		paths = slices.Insert(paths, 0, path.Join(path.Dir(r.playlistPath), suffix), suffix)
 	}
 	return slices.Compact(paths), nil
+}
+
+// splitRunID returns the run identifier of uploadPath, or "", and the path without its directory. The files of a named run keep
+// that directory, so no other run can replace them.
+func splitRunID(uploadPath string) (runID, remainder string) {
+	if directory, remainder, isNested := strings.Cut(uploadPath, "/"); isNested && strings.HasPrefix(directory, runPrefix) {
+		return directory, remainder
+	}
+	return "", uploadPath
+}
+
+// isManifest reports whether an upload is a DASH manifest.
+func isManifest(uploadPath string, data []byte) bool {
+	head := data[:min(len(data), 512)]
+	isXML := bytes.HasPrefix(head, []byte("<")) && bytes.Contains(head, []byte("<MPD"))
+	return strings.EqualFold(path.Ext(uploadPath), ".mpd") || isXML && !hasKnownExtension(uploadPath)
 }

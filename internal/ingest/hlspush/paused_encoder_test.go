@@ -16,16 +16,12 @@ func TestPausedEncoderThatResumesBesideItsReplacementKeepsItsSection(t *testing.
 	for range 5 {
 		first.putRound() // Its next number is also the next of the second encoder.
 	}
-	previousCount := len(f.published["a"])
 	for range 5 {
 		for _, e := range []*encoder{second, first} {
 			f.advance(500 * time.Millisecond)
 			e.putRound()
 		}
 	}
-	if addedCount := len(f.published["a"]) - previousCount; addedCount < 5 {
-		t.Errorf("expected at least 5 records from 5 rounds of both encoders, got %d", addedCount)
-	}
 	f.expectMatchingResources()
-	f.expectProblem("two encoders")
+	f.expectProblem(conflictAdvice)
 }

@@ -16,6 +16,7 @@ import (
 // and truncate uploads and die at any point, with publisher restarts in between.
 // Each entry's title is its body, which shows every wrong pair.
 func TestRandomFaultsKeepTheInvariants(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		f := newFixture(t)
 		renditions := []string{"a", "b", "c"}[:rapid.IntRange(1, 3).Draw(t, "renditionCount")]

@@ -19,6 +19,8 @@ type pairedFile struct {
 	*file
 	// run is that of the entry's history.
 	run *run
+	// appended holds the section and the keys of the segment once it has been appended, and is otherwise nil.
+	appended *Segment
 	// users holds the histories that have paired the file.
 	users []*history
 	// isRepeated is true once a second entry has used the file, and hasDiscontinuity if its entry had that tag.
@@ -95,6 +97,6 @@ func (a *Adapter) keepPairedBody(current *history, paired *entry, body *file) {
 	} else if earlier != nil && slices.Contains(earlier.users, current) && earlier.checksum != body.checksum {
 		current.reusesNames = true
 	}
-	a.files.remove(body.path)
-	a.files.paired.add(pairedFile{body, current.run, users, paired.isRepetition, paired.discontinuity})
+	a.files.consume(body, len(a.sources[current.path].listContenders(current, paired)) > 0)
+	a.files.paired.add(pairedFile{body, current.run, nil, users, paired.isRepetition, paired.discontinuity})
 }

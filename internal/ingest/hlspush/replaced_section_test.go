@@ -1,20 +1,25 @@
 package hlspush
 
-import "testing"
+import (
+	"strings"
+	"testing"
+	"time"
+)
 
-func TestSegmentsThatWaitForAReplacedSectionAreNotReported(t *testing.T) {
-	e := newFixture(t).startProtectedEncoder("x", 0)
+// The section is either the running encoder's new one, or that of a second encoder which has not listed a segment.
+func TestSectionThatIsReplacedWithoutADiscontinuityIsRefusedUntilItIsResent(t *testing.T) {
+	e := newFixture(t).startSectionEncoder("x", 0, "a", "b")
 	e.run(5)
-	e.runRound(func(rendition string, number int) {
-		if e.label == "x" {
-			e.label = "y"
-			e.put("init.mp4", "yinit")
-		}
-		e.putBoth(rendition, number)
-	})
+	e.advance(time.Second)
+	e.label = "y"
+	e.put("init.mp4", "yinit")
+	e.putRound()
 	e.run(5)
-	e.expect(formatBodies("x", 0, 5)+" "+formatBodies("y", 5, 11), "a", "b")
-	if actual := string(e.findPublished("a", "ya5").Init.Data); actual != "yinit" || len(e.problems) > 0 {
-		t.Errorf("expected the section yinit and no problem, got %s and %q", actual, e.problems)
+	e.expect(formatBodies("x", 0, 5), "a", "b")
+	e.expectProblem("segment a_5.ts cannot be published: its initialization section init.mp4 was replaced without a discontinuity")
+	e.put("init.mp4", "yinit")
+	e.run(2)
+	if e.expectMatchingResources(); !strings.HasSuffix(e.describe("a"), "ya11 ya12") {
+		t.Errorf("expected the segments after the second upload of the section, got %s", e.describe("a"))
 	}
 }

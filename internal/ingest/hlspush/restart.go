@@ -2,6 +2,7 @@ package hlspush
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -19,9 +20,11 @@ type comparison struct {
 	isDisjoint bool
 	// hasShrunk: the listing is shorter than the previous one, as in a new encoder process.
 	hasShrunk bool
-	// hasReplacedSection: the listing and the history have one entry each, and the section was replaced without a discontinuity.
+	// hasReplacedSection: the listing is disjoint from a history of one entry, and the section was replaced without a discontinuity.
 	hasReplacedSection bool
-	// isDistant: the numbers jump further than any reordering explains.
+	// breaksTimestamps: the listing is disjoint, and the timestamp or the date of its first segment does not continue the history's.
+	breaksTimestamps bool
+	// isDistant: the numbers jump further than any reordering explains, or from one first playlist to another.
 	isDistant bool
 	// resumesAfterEnd: the history has EXT-X-ENDLIST and the listing does not.
 	resumesAfterEnd bool
@@ -57,24 +60,33 @@ type comparison struct {
 func compareListing(current *history, received *listing, files *fileStore) comparison {
 	lastNumber := current.getLastNumber()
 	result := comparison{
-		listedCount:     len(received.entries),
-		advances:        received.getLastNumber() > lastNumber,
-		regresses:       received.getLastNumber() < lastNumber,
-		isDisjoint:      received.getFirstNumber() > lastNumber,
-		hasShrunk:       len(received.entries) < current.listedCount,
-		isDistant:       received.getFirstNumber() > lastNumber+maxListedCount,
+		listedCount: len(received.entries),
+		advances:    received.getLastNumber() > lastNumber,
+		regresses:   received.getLastNumber() < lastNumber,
+		isDisjoint:  received.getFirstNumber() > lastNumber,
+		hasShrunk:   len(received.entries) < current.listedCount,
+		isDistant: received.getFirstNumber() > lastNumber+maxListedCount ||
+			received.getFirstNumber() > lastNumber+1 && len(current.entries)+len(received.entries) == 2,
 		resumesAfterEnd: current.isEnded && !received.isEnded,
 		followsRestart:  current.run != nil && current.run.successor != nil,
 	}
 	result.followsRepeatedStart = current.hasRepeatedStart && len(received.entries) > 1 && -current.measureLead(received) > current.getLastEntry().duration*3/4
-	if only := received.entries[0]; len(received.entries) == 1 && len(current.entries) == 1 && !only.discontinuity {
+	if only := received.entries[0]; result.isDisjoint && len(current.entries) == 1 && !only.discontinuity {
 		path := files.resolvePath(only.initPaths)
-		used, stored := current.process.files[path].file, files.files[path]
+		used, stored := current.files[path], files.files[path]
 		result.hasReplacedSection = used != nil && stored != nil && used.checksum != stored.checksum
 		// The listing may overtake the section. An encoder that only resends its section skips no number.
 		if used != nil && only.number > lastNumber+1 && files.isUploading(path, used.order, math.MaxUint64) {
 			result.hasReplacedSection = true
 		}
+	}
+	if body := files.findNewestBody(&received.entries[0]); result.isDisjoint && body != nil && body.checksum != current.getLastEntry().checksum {
+		files.decryptTimestamps(&received.entries[0], body)
+		result.breaksTimestamps = current.compareTimestamp(&received.entries[0], 0, body) == continuityBroken
+	}
+	if last, first := current.getLastEntry(), received.entries[0]; first.number == last.number+1 && !first.discontinuity && !last.programDateTime.IsZero() {
+		expected := listedEntry{programDateTime: last.programDateTime.Add(last.duration)}
+		result.breaksTimestamps = result.breaksTimestamps || hasTimeConflict(expected, first)
 	}
 	isOvertaken := received.order < current.lastOrder && !result.advances && (len(received.entries) > 1 || received.open != nil)
 	for _, listed := range received.entries {
@@ -113,7 +125,7 @@ func compareListing(current *history, received *listing, files *fileStore) compa
 				continue // The file is delayed, and has arrived only once.
 			}
 			// The same bytes are a retry if they have the same program date-time, or if the history has advanced since.
-			isChanged := knownEntry.isChangedBy(body) && !(isFirstPart && body.checksum == knownEntry.firstPartChecksum)
+			isChanged := knownEntry.isChangedBy(body) && !(isFirstPart && slices.Index(knownEntry.partChecksums, body.checksum) == 0)
 			if isChanged || listed.programDateTime.IsZero() && (!knownEntry.isPaired || body.order > current.lastOrder) {
 				result.reuploadCount++
 				if !knownEntry.isPaired {
@@ -137,7 +149,7 @@ func hasTimeConflict(knownEntry, listed listedEntry) bool {
 // isUnrelated reports whether the listing cannot be merged into the history.
 func (c comparison) isUnrelated() bool {
 	regressesWithoutMatch := c.regresses && c.matchCount == 0
-	startsNewSequence := c.isDisjoint && (c.hasShrunk || c.hasReplacedSection || c.isDistant || c.resumesAfterEnd)
+	startsNewSequence := c.isDisjoint && (c.hasShrunk || c.hasReplacedSection || c.breaksTimestamps || c.isDistant || c.resumesAfterEnd)
 	return c.hasPathConflict || regressesWithoutMatch || startsNewSequence
 }
 
@@ -204,5 +216,29 @@ func (h *history) isRestartConfirmedBy(candidate, received *listing, files *file
 		return false
 	}
 	compared := compareListing(h, candidate, files)
-	return compared.isDisjoint && compared.hasShrunk
+	return compared.isDisjoint && (compared.hasShrunk || compared.hasReplacedSection || compared.breaksTimestamps)
+}
+
+// isContinuedOnTime reports whether received, whose comparison with h is compared, extends h when its run is due.
+// A process that has restarted with the same numbers would be later.
+func (h *history) isContinuedOnTime(received *listing, compared comparison) bool {
+	isOnTime := (h.measureLead(received) + measureOpenParts(received)).Abs() < settleDelay
+	return h.isAdvancedBy(received) && !h.isEnded && compared.matchCount > 0 && !compared.hasConflict && isOnTime
+}
+
+// isOutlivedBy reports whether received, whose comparison with h is compared, follows candidate at the pace of a live encoder
+// while the run of h is silent. Delayed uploads of that run would arrive together. candidate may be nil.
+func (h *history) isOutlivedBy(candidate, received *listing, compared comparison) bool {
+	if candidate == nil || !compared.regresses || !compared.hasNewBody || h.isLive(candidate.receivedAt) {
+		return false
+	}
+	interval := received.receivedAt.Sub(candidate.receivedAt)
+	return received.getLastNumber() == candidate.getLastNumber()+1 && interval > received.entries[len(received.entries)-1].duration*3/4
+}
+
+func measureOpenParts(received *listing) time.Duration {
+	if received.open == nil {
+		return 0
+	}
+	return received.open.measureParts(len(received.open.parts))
 }

@@ -32,8 +32,6 @@ type restoration struct {
 	// restored is the snapshot from which the adapter continues, if isRestored.
 	restored   Snapshot
 	isRestored bool
-	// restoredUploaded and restoredStandby are the multivariant playlists of restored and of its Standby. Both may be nil.
-	restoredUploaded, restoredStandby *uploadedMultivariant
 	// queuedAt is the arrival of the oldest upload that waited in the listen backlog, and dequeuedAt the start of the newest.
 	queuedAt, dequeuedAt time.Time
 	// isBurst becomes Snapshot.IsBurst.
@@ -157,7 +155,7 @@ func (a *Adapter) verifyRestoredFiles(owner *source, sample *entry, body *file) 
 		owner.encoderStartedAt = estimateEncoderStart(current.firstListing, a.countEarlierSegments(owner, sample, body))
 	}
 	a.isUnverified = false
-	current.process.hasDecryptedBeforeRestore = slices.Contains(a.restored.DecryptedPaths, owner.path) && a.isPreviousEncoder(owner, current)
+	current.hasDecryptedBeforeRestore = slices.Contains(a.restored.DecryptedPaths, owner.path) && a.isPreviousEncoder(owner, current)
 	a.discardReplacedSections(owner, sample, body)
 	a.discardOutdatedFiles(owner)
 }
@@ -235,13 +233,19 @@ func (a *Adapter) adoptHeads(grant sequencer.Grant, now time.Time) {
 // adoptResource stores adopted, which was current at knownAt, unless the stream holds a newer file under its path.
 func (a *Adapter) adoptResource(adopted *segment.Resource, knownAt, now time.Time) {
 	previous := a.files.files[adopted.Path]
-	if previous != nil && (previous.knownAt.IsZero() || previous.knownAt.After(knownAt) || previous.isContested) {
+	isNewer := previous != nil && (previous.knownAt.IsZero() || previous.knownAt.After(knownAt))
+	if isNewer || slices.Contains(a.restored.Standby.ContestedPaths, adopted.Path) {
 		return
 	}
 	a.files.restore(adopted.Path, adopted.Data, knownAt, now)
 	a.files.revision++
-	if previous != nil {
-		a.files.files[adopted.Path].inheritKeys(previous)
+	for _, owner := range a.sources {
+		for _, current := range owner.listHistories() {
+			delete(current.files, adopted.Path)
+		}
+	}
+	if previous != nil && len(adopted.Data) == keySize {
+		a.files.files[adopted.Path].otherKeys = previous.listKeys()
 	}
 	if previous != nil && previous.resource != nil {
 		previous.resource.Data = adopted.Data // No segment that shares it has been sealed yet.

@@ -202,6 +202,7 @@ func TestEmptyDiskReportsTheMissedMultivariantPlaylist(t *testing.T) {
 // TestRandomDisksNeverGiveASegmentAWrongResource restarts the publisher with any earlier snapshot, and the
 // encoder at any time. With its last snapshot and the same encoder process, the publisher must continue.
 func TestRandomDisksNeverGiveASegmentAWrongResource(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		f, label := newFixture(t), 'A'
 		f.isStandby = rapid.Bool().Draw(t, "isStandby")

@@ -2,7 +2,6 @@ package hlspush
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/hex"
@@ -51,28 +50,12 @@ func (a *Adapter) verifyRestoredKeys(pending *entry, keys []segment.Key, body []
 	return nil
 }
 
-// listOtherKeys returns Snapshot.OtherKeys. The newest upload is among them while the segments still use its predecessor.
-func (s *fileStore) listOtherKeys() map[string][][]byte {
-	keys := map[string][][]byte{}
-	for path, stored := range s.files {
-		if !stored.isResource || len(stored.data) != keySize {
-			continue
-		}
-		for _, key := range slices.Concat([]*file{stored}, stored.earlierKeys) {
-			if key.checksum != cmp.Or(stored.selected, stored).checksum {
-				keys[path] = append(keys[path], key.data)
-			}
-		}
-	}
-	return keys
-}
-
 // listDecryptedPaths returns Snapshot.DecryptedPaths. A source that has paired no segment yet keeps its restored value.
 func (a *Adapter) listDecryptedPaths() (paths []string) {
 	for _, path := range slices.Sorted(maps.Keys(a.names)) {
 		hasDecrypted := slices.Contains(a.restored.DecryptedPaths, path)
 		if owner := a.sources[path]; owner != nil && owner.isVerified && owner.getHistory() != nil {
-			own := owner.getHistory().process
+			own := owner.getHistory()
 			hasDecrypted = own.hasDecryptedBeforeRestore || own.decryptedCount >= minDecryptedCount
 		}
 		if hasDecrypted {
@@ -94,12 +77,12 @@ func findDecryptingKey(pending *entry, body []byte, stored, used *file) *file {
 		return nil
 	}
 	var keys []*file
-	for _, key := range slices.Concat([]*file{stored, used}, stored.earlierKeys) {
+	for _, key := range append(stored.listKeys(), used) {
 		if key != nil && !slices.ContainsFunc(keys, func(other *file) bool { return other.checksum == key.checksum }) {
 			keys = append(keys, key)
 		}
 	}
-	if len(keys) == 1 {
+	if len(keys) == 1 && !stored.isAmbiguous {
 		return nil
 	}
 	// A wrong key gives a padding of one byte in 1 of 256 segments, so an older key needs more evidence than that.
@@ -136,14 +119,14 @@ func (f *file) isDecryptionConfirmed(listed listedKey, body []byte) bool {
 }
 
 // isKeyLost reports whether key is not that of body, the segment of pending. A body need not be valid media, so a failed
-// decryption counts only if p has shown that it encrypts its segments, or if an upload that may have been the key has
+// decryption counts only if h has shown that it encrypts its segments, or if an upload that may have been the key has
 // failed or is in flight.
-func (p *process) isKeyLost(pending *entry, body, key *file, files *fileStore) bool {
+func (h *history) isKeyLost(pending *entry, body, key *file, files *fileStore) bool {
 	if len(key.data) != keySize || !pending.canVerifyKey(key.path, body.data) {
 		return false
 	}
 	// The publisher may have missed a key while it was down.
-	followsRestore := p.hasDecryptedBeforeRestore && p.decryptedCount < minDecryptedCount
+	followsRestore := h.hasDecryptedBeforeRestore && h.decryptedCount < minDecryptedCount
 	if followsRestore && key.measureKeyPadding(body.data) == 0 {
 		pending.needsConfirmedKey = true
 	}
@@ -154,29 +137,30 @@ func (p *process) isKeyLost(pending *entry, body, key *file, files *fileStore) b
 	if followsRestore || pending.needsConfirmedKey || lacksUpload {
 		return !key.isDecryptionConfirmed(pending.keys[0], body.data)
 	}
-	return p.decryptedCount >= minDecryptedCount && key.measureKeyPadding(body.data) == 0
+	return (h.decryptedCount >= minDecryptedCount || key.isRawKey) && key.measureKeyPadding(body.data) == 0
 }
 
-// recordDecryption updates p.decryptedCount with body, the segment of pending, and its key.
-func (p *process) recordDecryption(pending *entry, body, key *file) {
+// recordDecryption updates h.decryptedCount with body, the segment of pending, and its key.
+func (h *history) recordDecryption(pending *entry, body, key *file) {
+	key.isRawKey = key.isRawKey || pending.canVerifyKey(key.path, body.data) && IsProvenKey(key.data, body.data)
 	switch {
-	case p.decryptedCount >= minDecryptedCount:
+	case h.decryptedCount >= minDecryptedCount:
 	case pending.canVerifyKey(key.path, body.data) && key.isDecryptionConfirmed(pending.keys[0], body.data):
-		p.decryptedCount++
+		if h.decryptedCount++; IsProvenKey(key.data, body.data) {
+			h.decryptedCount = minDecryptedCount
+		}
 	default:
-		p.decryptedCount = 0
+		h.decryptedCount = 0
 	}
 }
 
 // startsWithMedia reports whether the first block of ciphertext decrypts to the start of an fMP4, packed audio or WebVTT segment.
 // MPEG-TS needs no case, because its packets never leave one byte of padding.
 func startsWithMedia(block cipher.Block, hexadecimalIV string, ciphertext []byte) bool {
-	iv, err := hex.DecodeString(strings.TrimPrefix(strings.ToLower(hexadecimalIV), "0x"))
-	if err != nil || len(iv) != aes.BlockSize {
+	plaintext := decryptBlocks(block, hexadecimalIV, ciphertext[:aes.BlockSize])
+	if plaintext == nil {
 		return false
 	}
-	plaintext := make([]byte, aes.BlockSize)
-	cipher.NewCBCDecrypter(block, iv).CryptBlocks(plaintext, ciphertext[:aes.BlockSize])
 	return slices.Contains([]string{"styp", "sidx", "moof", "emsg", "prft"}, string(plaintext[4:8])) ||
 		bytes.HasPrefix(plaintext, []byte("ID3")) || bytes.HasPrefix(plaintext, []byte("WEBVTT"))
 }
@@ -194,4 +178,23 @@ func measurePadding(block cipher.Block, ciphertext []byte) int {
 		return int(size)
 	}
 	return 0
+}
+
+// decryptBlocks returns the plaintext of ciphertext, which is whole blocks, with its padding. It is nil for a malformed IV.
+func decryptBlocks(block cipher.Block, hexadecimalIV string, ciphertext []byte) []byte {
+	iv, err := hex.DecodeString(strings.TrimPrefix(strings.ToLower(hexadecimalIV), "0x"))
+	if err != nil || len(iv) != aes.BlockSize {
+		return nil
+	}
+	plaintext := make([]byte, len(ciphertext))
+	cipher.NewCBCDecrypter(block, iv).CryptBlocks(plaintext, ciphertext)
+	return plaintext
+}
+
+// decryptBody returns the plaintext of body, for which isDecryptionConfirmed is true with key and listed.
+func decryptBody(key []byte, listed listedKey, body []byte) []byte {
+	block, _ := aes.NewCipher(key)
+	attributes, _ := playlist.ParseAttributes(listed.attributes)
+	plaintext := decryptBlocks(block, attributes.Get("IV"), body)
+	return plaintext[:max(0, len(plaintext)-measurePadding(block, body))]
 }

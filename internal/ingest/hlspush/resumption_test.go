@@ -10,6 +10,7 @@ import (
 
 // TestRetriedUploadsArePublishedOnceAfterARestart restarts the publisher under an encoder that then repeats its recent uploads.
 func TestRetriedUploadsArePublishedOnceAfterARestart(t *testing.T) {
+	t.Parallel()
 	const segmentCount = 20
 	rapid.Check(t, func(t *rapid.T) {
 		f := newFixture(t)

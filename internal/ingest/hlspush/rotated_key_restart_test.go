@@ -126,7 +126,7 @@ func checkMissedKeyWithoutEvidence(t *testing.T, missedNumber int) {
 	if violation == nil {
 		f.expectProblem(fmt.Sprintf("a_%d.ts cannot be published", missedNumber))
 	}
-	testutil.ExpectFailure(t, "N327", violation)
+	testutil.Must(t, violation)
 }
 
 // An encoder may upload keys that only its player can unwrap, so that none decrypts a segment.

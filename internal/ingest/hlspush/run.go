@@ -20,8 +20,8 @@ type run struct {
 	hasMedia  bool
 	// restartedAt is the estimated start of an encoder process that replaced another, or zero.
 	restartedAt time.Time
-	// followsEnd is true if its encoder started after an operator's end of the previous run, whose encoder is then its standby.
-	followsEnd bool
+	// resumedFrom is the listing time of the segment with which it has resumed after being superseded, or zero.
+	resumedFrom time.Time
 	// successor is the next run, or nil.
 	successor *run
 	// isReplaced is true once a source under another path has taken the name of one of its renditions.
@@ -30,6 +30,8 @@ type run struct {
 	restartTime time.Duration
 	// firstTime is the media time of the first appended segment.
 	firstTime time.Duration
+	// firstSequence is the encoder's discontinuity sequence number of that segment if a listed discontinuity precedes it, or 0.
+	firstSequence uint64
 	// savedTime is the media time at which the anchors were last persisted.
 	savedTime time.Duration
 	// snapshotOffset converts the media times of the restored snapshot into those of this run. It is nil until known.
@@ -46,17 +48,19 @@ func (a *Adapter) assignRun(owner *source, started *history) {
 	if started.run != nil {
 		return
 	}
-	switch a.identifyRestoredProcess(started); {
+	if index := slices.Index(owner.histories, started); index > 0 && started.restart.run == nil {
+		started.restart.run = owner.histories[index-1].run // Both began since the last call.
+	}
+	switch {
 	case a.newestRun == nil:
 		a.startRun(started, len(started.entries) > 1)
 		a.dateFirstRun(owner, started)
-		started.process.dateRun(started.run)
-	case started.restart != nil && started.restart.run == a.newestRun && !a.isStandby(owner.path) && !started.refutesReassignment():
+		started.dateRun(started.run)
+	case started.restart != nil && started.restart.run == a.newestRun && !(started.isWithheld && a.isDisplaced(owner.path)) && !started.refutesReassignment():
 		previous := a.newestRun
 		previous.restartTime = started.restart.endTime
 		a.startRun(started, false)
-		started.process.dateRun(started.run)
-		started.run.followsEnd = a.followsEnd(started.process, previous)
+		started.dateRun(started.run)
 		started.run.restartedAt = estimateEncoderStart(started.firstListing, 0)
 	default:
 		started.run = a.newestRun
@@ -94,7 +98,7 @@ func (a *Adapter) findRunListingTime() (listedAt time.Time) {
 	for _, owner := range a.sources {
 		for _, listed := range slices.Concat(owner.superseded, owner.histories) {
 			if listed.run == a.newestRun && listed.anchor != nil {
-				listedAt = getLaterTime(listedAt, listed.process.clock.arrivedAt)
+				listedAt = getLaterTime(listedAt, listed.getLastEntry().arrivedAt)
 			}
 		}
 	}
@@ -118,7 +122,7 @@ func (a *Adapter) identifyHistory(owner *source, current *history, now time.Time
 	_, isKnown := a.restored.ListedCounts[owner.path]
 	isNewPlaylist := !isKnown && !current.isEnded
 	isNewProcess := current.restart == nil && (len(current.firstListing.entries) == 1 || isNewPlaylist && current.listsRunStart()) ||
-		current.restart != nil && current.process.first == current
+		current.restart != nil && !current.hasChangedRun
 	isLateInNewestRun := current.run == a.newestRun && current.hasJoinedLate()
 	if !isNewProcess || !isLateInNewestRun || owner.isSubtitles || a.completesFirstRound(owner, current) {
 		return true
@@ -148,7 +152,7 @@ func (a *Adapter) completesFirstRound(owner *source, current *history) bool {
 	return current.restart == nil && isAlignable && len(others) > 0 && !slices.ContainsFunc(others, func(other *source) bool {
 		sibling := other.getHistory()
 		mayHaveRestarted := a.multivariantResentAt.After(other.listedAt)
-		return mayHaveRestarted || other.isEnded() || !sibling.process.multivariant.lists(owner.path) || !sibling.listsRunStart() ||
+		return mayHaveRestarted || other.isEnded() || !sibling.multivariant.lists(owner.path) || !sibling.listsRunStart() ||
 			sibling.getLastNumber() > current.getLastNumber()+1 || sibling.getLastNumber() < current.firstListing.getFirstNumber() // A restart may continue the numbers.
 	})
 }
@@ -156,15 +160,17 @@ func (a *Adapter) completesFirstRound(owner *source, current *history) bool {
 // awaitsEarlierBacklog reports whether current began late in a backlog, of which another source has yet to append older segments.
 func (a *Adapter) awaitsEarlierBacklog(current *history, now time.Time) bool {
 	first := current.firstListing
-	return first.readDelay > 0 && current.hasJoinedLate() && now.Sub(a.dequeuedAt) < a.getOverlapTimeout() && slices.ContainsFunc(a.listSources(), func(other *source) bool {
-		return other.hasReady() && first.getArrivalTime().Sub(other.getHistory().process.clock.arrivedAt) > settleDelay
+	isInBacklog := first.readDelay > 0 && now.Sub(a.dequeuedAt) < computeListingTimeout(a.getTargetDuration())
+	return isInBacklog && current.hasJoinedLate() && slices.ContainsFunc(a.listSources(), func(other *source) bool {
+		return other.hasReady() && first.getArrivalTime().Sub(other.getHistory().getLastEntry().arrivedAt) > settleDelay
 	})
 }
 
 // isDeclaredByRun reports whether the multivariant playlist of a process of the newest run lists the media playlist path.
 func (a *Adapter) isDeclaredByRun(path string) bool {
 	return slices.ContainsFunc(a.listAnchoredSources(a.newestRun), func(other *source) bool {
-		return other.getHistory().process.multivariant.lists(path) && a.unassigned.uploaded == nil
+		anchored := other.getHistory()
+		return anchored.multivariant.lists(path) && !a.multivariantResentAt.After(anchored.startedAt.Add(anchored.getListingTimeout()))
 	})
 }
 
@@ -193,4 +199,9 @@ func (a *Adapter) hasOutlivedRun(current *history, next *entry) bool {
 		return false
 	}
 	return current.anchor == nil || delay > maxArrivalError || current.getStart(next.number) >= current.run.restartTime+next.duration*3/4
+}
+
+// dateRun gives started the age of the encoder process of h, so that an operator's end applies to it however often it resumes.
+func (h *history) dateRun(started *run) {
+	started.output.StartedAt, started.output.IsContinuation = h.encoderStartedAt, h.isContinuation
 }

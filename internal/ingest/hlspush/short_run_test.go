@@ -55,6 +55,6 @@ func TestOverlappingRestartThatEndsWithAnEndListCausesNoGap(t *testing.T) {
 }
 
 func TestImmediateRestartWithPartsLosesNoSegment(t *testing.T) {
-	expectViolations(t, "N298", encoderScenario{windowLength: 5, section: "start", hasParts: true,
-		processes: scheduleProcesses([2]time.Duration{0, 6510}, [2]time.Duration{8100, 9125}, [2]time.Duration{9250, 15350})}, "section")
+	testutil.Must(t, checkScenario(t, encoderScenario{windowLength: 5, section: "start", hasParts: true,
+		processes: scheduleProcesses([2]time.Duration{0, 6510}, [2]time.Duration{8100, 9125}, [2]time.Duration{9250, 15350})}))
 }

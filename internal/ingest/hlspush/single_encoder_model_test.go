@@ -2,6 +2,7 @@ package hlspush
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -26,6 +27,10 @@ type encoderScenario struct {
 	// keyInterval is the number of segments with one AES-128 key, or zero for no encryption.
 	keyInterval        int
 	hasParts, hasDates bool
+	// hasTimestamps starts each part with a timestamp that counts from the start of its process.
+	hasTimestamps bool
+	// hasRunIDs names each process in its upload paths, and hasEqualSections gives all of them one section.
+	hasRunIDs, hasEqualSections bool
 	// bodyDelay is the time from a playlist to its media. It is negative if the media comes first.
 	bodyDelay time.Duration
 	// renditionDelay is the time from each upload of rendition a to the same upload of rendition b.
@@ -35,7 +40,7 @@ type encoderScenario struct {
 }
 
 type processScenario struct {
-	// downtime precedes the start. The process is killed after lifetime.
+	// downtime precedes the start, and is negative for an overlap. The process is killed after lifetime.
 	downtime, lifetime time.Duration
 	sendsEndList       bool
 }
@@ -46,7 +51,8 @@ type uploadFault struct {
 	offset   time.Duration
 	fileKind string // "media", "playlist" or "resource"
 	// effect is "slow" (the upload takes duration), "blocking" (the later ones wait for it too), "abort", "retry" (an abort
-	// and a second attempt after duration), "pause" (the encoder stops for duration) or "burst" (it then catches up).
+	// and a second attempt after duration), "pause" (the encoder stops for duration), "burst" (it then catches up)
+	// or "repeat" (the upload succeeds, and is sent again after duration).
 	effect   string
 	duration time.Duration
 }
@@ -65,6 +71,7 @@ type modelUpload struct {
 	begin, end              time.Duration
 	fileKind, path, content string
 	isAborted               bool
+	process                 int
 	// carried is set for a whole segment, and listed for a media playlist.
 	carried *modelSegment
 	listed  []*modelSegment
@@ -74,6 +81,7 @@ type modelUpload struct {
 type modelSegment struct {
 	mediaID
 	path, body, section, key string
+	start                    time.Duration
 	// lines is its playlist entry.
 	lines string
 }
@@ -145,17 +153,38 @@ func (s encoderScenario) listUploads(t *testing.T, origin time.Time) (uploads []
 		start += process.lifetime
 		for _, last := range lastPlaylists {
 			if last != nil && process.sendsEndList {
-				uploads = append(uploads, modelUpload{begin: start, end: start, fileKind: "playlist", path: last.path, content: last.content + "#EXT-X-ENDLIST\n", listed: last.listed})
+				ending := *last
+				ending.begin, ending.end, ending.content, ending.isAborted = start, start, last.content+"#EXT-X-ENDLIST\n", false
+				uploads = append(uploads, ending)
 			}
+		}
+	}
+	for index, upload := range uploads {
+		if s.hasRunIDs {
+			uploads[index].path = fmt.Sprintf("run=%d/%s", upload.process, upload.path)
 		}
 	}
 	return uploads, segments
 }
 
+// formatTimestamp returns the ID3 tag with which a packed audio segment states mediaTime (RFC 8216, section 3.4).
+func formatTimestamp(mediaTime time.Duration) string {
+	const header = "ID3\x04\x00\x00\x00\x00\x00\x3fPRIV\x00\x00\x00\x35\x00\x00com.apple.streaming.transportStreamTimestamp\x00"
+	return string(binary.BigEndian.AppendUint64([]byte(header), uint64(mediaTime.Milliseconds()*90)))
+}
+
+// getIdentitySize returns the size of a prefix that tells the bodies of all segments apart.
+func (s encoderScenario) getIdentitySize() int {
+	if s.hasTimestamps {
+		return len(formatTimestamp(0)) + modelPartSize
+	}
+	return modelPartSize
+}
+
 // planUploads returns the requests of a process without faults, with times from its start. Its playlists continue windows.
 func (s encoderScenario) planUploads(t *testing.T, process, first int, startedAt time.Time, windows map[string][]*modelSegment, segments map[string]*modelSegment) (uploads []modelUpload) {
 	addUpload := func(at time.Duration, fileKind, path, content string) *modelUpload {
-		uploads = append(uploads, modelUpload{begin: at, end: at, fileKind: fileKind, path: path, content: content})
+		uploads = append(uploads, modelUpload{begin: at, end: at, fileKind: fileKind, path: path, content: content, process: process})
 		return &uploads[len(uploads)-1]
 	}
 	partCount, mediaDelay, playlistDelay := 1, max(0, s.bodyDelay), max(0, -s.bodyDelay)
@@ -167,7 +196,9 @@ func (s encoderScenario) planUploads(t *testing.T, process, first int, startedAt
 	for renditionIndex, rendition := range s.listRenditions() {
 		window, section, key, firstIndex := windows[rendition], "", "", len(uploads)
 		if s.section != "" {
-			section = fmt.Sprintf("section-%d-%s", process, rendition)
+			if section = fmt.Sprintf("section-%d-%s", process, rendition); s.hasEqualSections {
+				section = "section-" + rendition
+			}
 			upload := addUpload(0, "resource", rendition+".mp4", section)
 			if s.section != "start" {
 				upload.end = interval
@@ -181,7 +212,7 @@ func (s encoderScenario) planUploads(t *testing.T, process, first int, startedAt
 			if s.wrapCount > 0 {
 				name %= s.wrapCount
 			}
-			next := &modelSegment{mediaID: mediaID{process, rendition, first + count}, path: fmt.Sprintf("%s_%d.m4s", rendition, name), section: section}
+			next := &modelSegment{mediaID: mediaID{process, rendition, first + count}, path: fmt.Sprintf("%s_%d.m4s", rendition, name), section: section, start: start}
 			segments[next.String()] = next
 			if count == 0 && len(window) > 0 {
 				next.lines = "#EXT-X-DISCONTINUITY\n"
@@ -201,6 +232,9 @@ func (s encoderScenario) planUploads(t *testing.T, process, first int, startedAt
 			}
 			for index := range partCount {
 				at, part := start+time.Duration(index+1)*interval, fmt.Sprintf("%-*s", modelPartSize, fmt.Sprintf("%s part %d", next, index))
+				if s.hasTimestamps {
+					part = formatTimestamp(at-interval) + part
+				}
 				if next.body += part; s.hasParts {
 					path := fmt.Sprintf("%s_%d.%d.m4s", rendition, name, index)
 					addUpload(at+mediaDelay, "media", path, part)
@@ -259,6 +293,10 @@ func (s encoderScenario) applyFaults(process int, uploads []modelUpload) []model
 			delayUploads(index+1, true)
 		case "abort":
 			target.isAborted = true
+		case "repeat":
+			repeated := *target
+			repeated.begin, repeated.end = repeated.begin+fault.duration, repeated.end+fault.duration
+			uploads = append(uploads, repeated)
 		case "retry":
 			aborted := *target
 			aborted.isAborted, aborted.end = true, aborted.begin
@@ -311,7 +349,7 @@ func (s encoderScenario) findViolations(t *testing.T) (f *fixture, violations ma
 	}
 	byBody, isPublished := map[string]*modelSegment{}, map[*modelSegment]bool{}
 	for _, expected := range segments {
-		byBody[expected.body[:modelPartSize]] = expected
+		byBody[expected.body[:s.getIdentitySize()]] = expected
 	}
 	for _, rendition := range s.listRenditions() {
 		var previous *modelSegment
@@ -323,7 +361,7 @@ func (s encoderScenario) findViolations(t *testing.T) (f *fixture, violations ma
 			if hasGap = hasGap || len(sealed.Body) == 0; len(sealed.Body) == 0 {
 				continue
 			}
-			actual := byBody[string(sealed.Body[:modelPartSize])]
+			actual := byBody[string(sealed.Body[:s.getIdentitySize()])]
 			if actual == nil || !strings.HasPrefix(actual.body, string(sealed.Body)) {
 				addViolation("parts", "MSN %d has the body %q", sealed.MSN, sealed.Body)
 				previous = nil

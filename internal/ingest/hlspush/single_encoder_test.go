@@ -62,12 +62,11 @@ func runScenarios(t *testing.T, scenarios map[string]encoderScenario) {
 	}
 }
 
-// TestRandomSingleEncoderKeepsTheInvariants runs seeded scenarios. knownSeeds has the invariants that N295, N296 or N298 breaks in each seed.
+// TestRandomSingleEncoderKeepsTheInvariants runs seeded scenarios. knownSeeds has the invariants that N295 breaks in each seed.
 func TestRandomSingleEncoderKeepsTheInvariants(t *testing.T) {
 	knownSeeds := map[uint64]string{
-		148: "[section]", 507: "[missing discontinuity]", 704: "[extra discontinuity]", 1174: "[extra discontinuity]",
-		1239: "[body extra discontinuity]", 1607: "[body extra discontinuity]", 2055: "[body]", 2168: "[section]", 2485: "[body]",
-		2549: "[body extra discontinuity]", 2842: "[body]",
+		1239: "[body extra discontinuity]", 1607: "[body]", 2055: "[body]", 2485: "[body]",
+		2549: "[extra discontinuity]",
 	}
 	for seed := range testutil.SelectByMode[uint64](100, 3000) {
 		scenario := drawEncoderScenario(seed)
@@ -223,8 +222,8 @@ func TestRestartWithHigherNumbersSurvivesALostUpload(t *testing.T) {
 }
 
 func TestRestartWithHigherNumbersAfterOneSegmentSurvivesALostUpload(t *testing.T) {
-	expectViolations(t, "N295", encoderScenario{numbering: "clock", renditionCount: 2, processes: listProcesses(1600, 8600), faults: listFault(0, 0, "media", "abort", 0)}, "missing discontinuity")
-	expectViolations(t, "N295", encoderScenario{numbering: "continued", hasDates: true, processes: listProcesses(1600, 8600), faults: listFault(1, 0, "playlist", "abort", 0)}, "missing discontinuity")
+	testutil.Must(t, checkScenario(t, encoderScenario{numbering: "clock", renditionCount: 2, processes: listProcesses(1600, 8600), faults: listFault(0, 0, "media", "abort", 0)}))
+	testutil.Must(t, checkScenario(t, encoderScenario{numbering: "continued", hasDates: true, processes: listProcesses(1600, 8600), faults: listFault(1, 0, "playlist", "abort", 0)}))
 }
 
 func TestLostOnlySegmentGetsNoBodyOfTheNextProcess(t *testing.T) {
@@ -241,8 +240,8 @@ func TestSegmentsOfADiscardedTieAreReported(t *testing.T) {
 	scenario := encoderScenario{renditionCount: 1, windowLength: 3, wrapCount: 4, numbering: "continued", section: "open", bodyDelay: -40 * time.Millisecond,
 		processes: listProcesses(8070, 8010), faults: listFault(1, 0, "media", "burst", 3460)}
 	f, violations := scenario.findViolations(t)
-	if f.expectProblem("two encoders upload the same segment numbers"); violations["report"] != "" {
-		t.Errorf("%s; problems: %q", violations["report"], f.problems)
+	if len(violations) > 0 {
+		t.Errorf("violations %q, problems %q", violations, f.problems)
 	}
 }
 
@@ -264,7 +263,7 @@ func TestSegmentThatIsDelayedForACycleOfNamesKeepsItsEntry(t *testing.T) {
 
 func TestBurstOfWrappingNamesAfterARestartKeepsItsEntries(t *testing.T) {
 	const seed = 7662 // A burst of four segments with four names, while the encoder passes its predecessor's last number.
-	expectViolations(t, "N296", drawEncoderScenario(seed), "body", "missing discontinuity", "order")
+	testutil.Must(t, checkScenario(t, drawEncoderScenario(seed)))
 }
 
 func TestSegmentWaitsForAKeyWhoseUploadIsOvertaken(t *testing.T) {
@@ -306,7 +305,8 @@ func TestRestartWithoutADiscontinuityTagMixesNoByteRanges(t *testing.T) {
 	if actual := f.describe("a"); strings.Contains(actual, "x13y14") {
 		violation = fmt.Errorf("a segment has parts of two processes: %s", actual)
 	}
-	testutil.ExpectFailure(t, "N297", violation)
+	testutil.Must(t, violation)
+	f.expectProblem("segment s3.m4s ends after 2 parts")
 }
 
 func TestRestartedEncoderOfByteRangesKeepsItsFirstSegment(t *testing.T) {
@@ -320,7 +320,7 @@ func TestFirstSegmentKeepsItsSectionThroughAnImmediateRestart(t *testing.T) {
 	processes := listProcesses(8600, 1100, 8600)
 	processes[2].downtime = 70 * time.Millisecond
 	for _, hasDates := range []bool{false, true} {
-		expectViolations(t, "N298", encoderScenario{section: "start", hasDates: hasDates, processes: processes}, "section")
+		testutil.Must(t, checkScenario(t, encoderScenario{section: "start", hasDates: hasDates, processes: processes}))
 	}
 }
 
@@ -328,7 +328,7 @@ func TestFirstSegmentKeepsItsSectionThroughAnImmediateRestart(t *testing.T) {
 func TestLastSegmentKeepsItsSectionThroughAnImmediateRestart(t *testing.T) {
 	processes := listProcesses(6050, 7060, 8600)
 	processes[2].downtime = 70 * time.Millisecond
-	expectViolations(t, "N298", encoderScenario{section: "start", processes: processes}, "loss")
+	testutil.Must(t, checkScenario(t, encoderScenario{section: "start", processes: processes}))
 }
 
 func TestSegmentThatOnlyTheNextProcessListsGetsNoOtherSection(t *testing.T) {
@@ -364,7 +364,7 @@ func TestFirstSegmentWaitsForTheRetryOfItsSection(t *testing.T) {
 
 func TestWithheldPartsKeepTheirSectionThroughARestart(t *testing.T) {
 	const seed = 11989 // A process sends its parts in one burst and is killed, and its successor is silent for 5 s after its section.
-	expectViolations(t, "N298", drawEncoderScenario(seed), "section")
+	testutil.Must(t, checkScenario(t, drawEncoderScenario(seed)))
 }
 
 func TestRestartAfterALostFirstPlaylistGetsOneDiscontinuity(t *testing.T) {

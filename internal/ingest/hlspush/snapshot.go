@@ -40,9 +40,16 @@ type Snapshot struct {
 	// Unused maps upload paths to the small files that no segment has used.
 	Unused map[string]UnusedFile `json:"unused,omitempty"`
 	// Names maps media playlist paths to rendition names.
-	Names map[string]string `json:"names,omitempty"`
-	// Standby is zero without a second encoder.
-	Standby StandbySnapshot `json:"standby,omitzero"`
+	Names   map[string]string `json:"names,omitempty"`
+	Standby struct {
+		// ContestedPaths lists the paths under which two runs had different files. A restarted publisher may hear either
+		// run first, so it uses neither file.
+		ContestedPaths []string `json:"contested_paths,omitempty"`
+		// Numbers and MultivariantText are from the release cf66230, which set one of them while a second encoder was running.
+		// It kept a path contested after that, with the remaining encoder's file in Resources.
+		Numbers          map[string]uint64 `json:"numbers,omitempty"`
+		MultivariantText string            `json:"multivariant_text,omitempty"`
+	} `json:"standby,omitzero"`
 }
 
 // GetRevision returns a number that changes whenever the result of TakeSnapshot should be persisted.
@@ -51,9 +58,9 @@ func (a *Adapter) GetRevision() uint64 { return a.files.revision }
 // TakeSnapshot returns the persistent state. It shares only immutable data with a.
 func (a *Adapter) TakeSnapshot() Snapshot {
 	snapshot := Snapshot{
-		AdoptedMultivariant: a.adopted, ObservedAt: a.observedAt, Names: maps.Clone(a.names), IsBurst: a.isBurst, Standby: a.takeStandbySnapshot(), Unused: a.listUnusedFiles(),
+		AdoptedMultivariant: a.adopted, ObservedAt: a.observedAt, Names: maps.Clone(a.names), IsBurst: a.isBurst, Unused: a.listUnusedFiles(),
 		IsEncoderLive: a.isEncoderLive, ListedCounts: map[string]int{}, LongestDurations: map[string]time.Duration{}, Anchors: map[string]Anchor{}, Resources: map[string][]byte{},
-		OtherKeys: a.files.listOtherKeys(), DecryptedPaths: a.listDecryptedPaths(),
+		OtherKeys: map[string][][]byte{}, DecryptedPaths: a.listDecryptedPaths(),
 	}
 	for path := range a.names {
 		snapshot.ListedCounts[path] = a.restored.ListedCounts[path]
@@ -78,12 +85,39 @@ func (a *Adapter) TakeSnapshot() Snapshot {
 	if a.uploaded != nil {
 		snapshot.MultivariantPath, snapshot.MultivariantText = a.uploaded.path, a.uploaded.text
 	}
-	for path, stored := range a.files.files {
-		if stored.isResource {
-			snapshot.Resources[path] = cmp.Or(stored.selected, stored).data
+	for _, path := range slices.Sorted(maps.Keys(a.files.files)) {
+		if stored := a.files.files[path]; stored.isResource {
+			a.saveResource(&snapshot, stored)
 		}
 	}
 	return snapshot
+}
+
+// saveResource adds the version of newest that the live runs own to snapshot, or else newest.
+func (a *Adapter) saveResource(snapshot *Snapshot, newest *file) {
+	var saved *file
+	isContested := newest.isAmbiguous
+	for _, owner := range a.sources {
+		for _, current := range owner.listHistories() {
+			isRunning := current.isClosed && current.overlaps(owner.getHistory(), a.listedAt) ||
+				!current.isClosed && current.isLive(a.listedAt) && (current.run == a.newestRun || current.isWithheld)
+			if owned := current.files[newest.path]; owned != nil && isRunning {
+				isOtherRun := current.isClosed || current.isWithheld || len(newest.data) != keySize
+				isContested = isContested || saved != nil && saved.checksum != owned.checksum && isOtherRun
+				saved = owned
+			}
+		}
+	}
+	if saved = cmp.Or(saved, newest); isContested && len(newest.data) != keySize {
+		snapshot.Standby.ContestedPaths = append(snapshot.Standby.ContestedPaths, newest.path)
+		return
+	}
+	snapshot.Resources[newest.path] = saved.data
+	for _, version := range newest.listKeys() {
+		if len(version.data) == keySize && version.checksum != saved.checksum {
+			snapshot.OtherKeys[newest.path] = append(snapshot.OtherKeys[newest.path], version.data)
+		}
+	}
 }
 
 // Restore returns an adapter for stream that continues from snapshot. startedAt is the start of this process.
@@ -100,16 +134,7 @@ func Restore(stream string, output *sequencer.Sequencer, snapshot Snapshot, star
 		if err != nil {
 			return nil, fmt.Errorf("multivariant playlist: %w", err)
 		}
-		a.uploaded, a.restoredUploaded = parsed.multivariant, parsed.multivariant
-	}
-	if saved := snapshot.Standby; saved.MultivariantText != "" {
-		parsed, err := ParsePlaylist(stream, saved.MultivariantPath, []byte(saved.MultivariantText))
-		if err != nil {
-			return nil, fmt.Errorf("multivariant playlist of the second encoder: %w", err)
-		}
-		if a.restoredStandby = parsed.multivariant; len(saved.Numbers) == 0 {
-			a.standby = &standbyLadder{uploaded: a.restoredStandby, listedAt: now, hasLostMedia: true}
-		}
+		a.uploaded = parsed.multivariant
 	}
 	for path, renditionName := range snapshot.Names {
 		if err := segment.ValidateName(renditionName); err != nil {
@@ -117,11 +142,14 @@ func Restore(stream string, output *sequencer.Sequencer, snapshot Snapshot, star
 		}
 		a.names[path] = renditionName
 	}
+	hasSecondEncoder := len(snapshot.Standby.Numbers) > 0 || snapshot.Standby.MultivariantText != ""
 	for path, data := range snapshot.Resources {
+		if hasSecondEncoder && slices.Contains(snapshot.Standby.ContestedPaths, path) {
+			continue
+		}
 		a.files.restore(path, data, snapshot.ObservedAt, now)
-		a.files.files[path].isContested = slices.Contains(snapshot.Standby.ContestedPaths, path)
 		for _, key := range snapshot.OtherKeys[path] {
-			a.files.files[path].earlierKeys = append(a.files.files[path].earlierKeys, newRestoredFile(path, key, snapshot.ObservedAt, now))
+			a.files.files[path].otherKeys = append(a.files.files[path].otherKeys, newRestoredFile(path, key, snapshot.ObservedAt, now))
 		}
 	}
 	return a, nil

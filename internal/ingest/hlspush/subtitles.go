@@ -27,12 +27,15 @@ func IsSubtitleSegment(uploadPath string) bool {
 // multivariant playlist names it and the encoder has not uploaded it.
 func (a *Adapter) deriveSubtitleListing(variantPath string, received *listing) {
 	stem := strings.TrimSuffix(variantPath, ".m3u8")
-	subtitlePath := stem + subtitlePlaylistSuffix
+	_, subtitlePath := splitRunID(stem + subtitlePlaylistSuffix)
 	owner := a.sources[subtitlePath]
 	if !a.uploaded.lists(subtitlePath) || owner != nil && owner.isUploaded {
 		return
 	}
-	derived := &listing{targetDuration: received.targetDuration, isEnded: received.isEnded, order: received.order, receivedAt: received.receivedAt}
+	derived := &listing{
+		runID: received.runID, targetDuration: received.targetDuration, isEnded: received.isEnded,
+		order: received.order, receivedAt: received.receivedAt,
+	}
 	for _, listed := range received.entries {
 		path := fmt.Sprintf("%s%d.vtt", stem, listed.number)
 		derived.entries = append(derived.entries, listedEntry{number: listed.number, paths: []string{path}, duration: listed.duration, discontinuity: listed.discontinuity})
@@ -41,6 +44,6 @@ func (a *Adapter) deriveSubtitleListing(variantPath string, received *listing) {
 		}
 	}
 	if owner != nil {
-		owner.applyListing(derived, &a.files)
+		owner.receiveListing(derived, &a.files)
 	}
 }

@@ -1,7 +1,6 @@
 package hlspush
 
 import (
-	"encoding/binary"
 	"fmt"
 	"strings"
 	"testing"
@@ -10,11 +9,10 @@ import (
 	"github.com/segrelay/segrelay/internal/testutil"
 )
 
-// putNumberedRound is putRound with bodies that begin with a movie fragment header. Its number counts the segments of e from 1.
-func (e *encoder) putNumberedRound() {
-	header := binary.BigEndian.AppendUint32([]byte("\x00\x00\x00\x18moof\x00\x00\x00\x10mfhd\x00\x00\x00\x00"), uint32(e.next-e.first+1))
+// putTimedRound is putRound with bodies that begin with a timestamp, which counts from the start of e.
+func (e *encoder) putTimedRound() {
 	for _, rendition := range e.renditions {
-		e.put(e.getSegmentPath(rendition, e.next), string(header)+e.formatBody(rendition, e.next))
+		e.put(e.getSegmentPath(rendition, e.next), formatTimestamp(time.Duration(e.next-e.first)*time.Second)+e.formatBody(rendition, e.next))
 		e.putPlaylist(rendition, e.next)
 	}
 	e.next++
@@ -38,24 +36,24 @@ func (f *fixture) runTogether(roundCount int, putRound func(*encoder), encoders 
 	}
 }
 
-func TestStreamContinuesWhenOneOfTwoTiedEncodersStops(t *testing.T) {
+func TestOverlapAtOneNumberIsDecidedByTimestamps(t *testing.T) {
 	for _, hasSections := range []bool{false, true} {
 		for survivorIndex := range 2 {
 			f := newFixture(t)
 			startEncoder := map[bool]func(string, int, ...string) *encoder{false: f.startEncoder, true: f.startSectionEncoder}[hasSections]
 			first := startEncoder("x", 100, "a")
-			f.runTogether(6, (*encoder).putNumberedRound, first)
+			f.runTogether(6, (*encoder).putTimedRound, first)
 			encoders := []*encoder{first, startEncoder("y", first.next, "a")}
-			f.runTogether(5, (*encoder).putNumberedRound, encoders...)
+			f.runTogether(8, (*encoder).putTimedRound, encoders...)
 			survivor := encoders[survivorIndex]
-			f.runTogether(6, (*encoder).putNumberedRound, survivor)
+			f.runTogether(6, (*encoder).putTimedRound, survivor)
 			f.advance(time.Second)
 			if actual, expected := f.describe("a"), fmt.Sprintf("%sa%d", survivor.label, survivor.next-1); !strings.HasSuffix(actual, expected) {
 				t.Errorf("hasSections=%t: expected the suffix %s, got %q", hasSections, expected, actual)
 			}
 			for _, sealed := range f.published["a"] {
-				if sealed.Init != nil && len(sealed.Body) > 24 && sealed.Init.Data[0] != sealed.Body[24] {
-					t.Errorf("segment %s has the section %s", sealed.Body[24:], sealed.Init.Data)
+				if label := sealed.Body[min(len(sealed.Body), len(formatTimestamp(0))):]; sealed.Init != nil && len(label) > 0 && sealed.Init.Data[0] != label[0] {
+					t.Errorf("segment %s has the section %s", label, sealed.Init.Data)
 				}
 			}
 		}
@@ -124,7 +122,7 @@ func TestSecondEncoderBetweenTwoVariantsOfTheFirstCausesNoGap(t *testing.T) {
 }
 
 func TestSecondEncoderBetweenTwoDistantVariantsOfTheFirstCausesNoGap(t *testing.T) {
-	testutil.ExpectFailure(t, "N259", checkSecondEncoderWithinARound(t, 300*time.Millisecond, "a", "b"))
+	testutil.Must(t, checkSecondEncoderWithinARound(t, 300*time.Millisecond, "a", "b"))
 }
 
 func TestRestartWithinARoundOfItsPredecessorIsPublished(t *testing.T) {

@@ -61,8 +61,8 @@ func (a *Adapter) adoptUnusedFiles(owner *source, sample *entry, now time.Time) 
 	for path, unused := range a.restored.Unused {
 		lead := owner.encoderStartedAt.Sub(unused.UploadedAt)
 		isFromStart := -sample.duration < lead && lead < sample.duration/2+maxStartDelay
-		if isFromStart && !a.files.hasUpload([]string{path}) && a.files.failedAt[path].IsZero() &&
-			(slices.Contains(sample.initPaths, path) || sample.usesKey(path)) {
+		isUploaded := a.files.hasIncompleteUpload([]string{path}) || a.files.files[path] != nil && a.files.files[path].knownAt.IsZero()
+		if isFromStart && !isUploaded && sample.usesFile(path) {
 			a.files.restore(path, unused.Data, now, now)
 			a.files.revision++
 		}

@@ -39,4 +39,6 @@ twice after every change to a trailing backup, whereas the wait repeats nothing.
 
 **Tests.** `TestOvertakenFirstUploadsAreNotARestart`, `TestDelayedAndRepeatedPartsAreNotARestart`, `TestRestartThatContinuesThePlaylistGetsADiscontinuity` and `TestPlaylistWithOneEntryGetsNoDiscontinuity` in `internal/ingest/hlspush`;
 `TestPullTellsRestartsFromOldCopies` in `internal/ingest/hlspull`.
-The two cases that no rule can decide are the expected failures `TestTwoProcessesWithOneSegmentEachGetADiscontinuity` and `TestPullFollowsAnUnseenRestartThatRepeatsItsBytes` in those packages.
+The two cases that no rule can decide are the expected failures `TestTwoProcessesWithOneSegmentEachGetADiscontinuity` and `TestUnseenRestartThatRepeatsItsBytesIsReported` in those packages.
+
+**Later.** [The run model](../../design/ingest/run-model.md) has narrowed this. The text above describes the code before it.

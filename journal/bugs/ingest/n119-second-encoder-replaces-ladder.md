@@ -12,4 +12,4 @@ belongs to the process that began beside its upload, and the renditions that onl
 
 **Cost.** An encoder that is killed and restarts at once with other names is published up to 0.7 s later, with 1 s segments. Two encoders that each upload a multivariant playlist no longer both get their renditions published.
 
-**Tests.** `TestFirstEncoderKeepsItsLadderAfterASecondOne` and `TestRestartsBetweenTwoLaddersLoseNoSegment` in `internal/ingest/hlspush`. The reproduction with ffmpeg passes, and `status --check` then finds no problem.
+**Tests.** `TestFirstEncoderResumesWithItsLadderAfterASecondOne` and `TestRestartsBetweenTwoLaddersLoseNoSegment` in `internal/ingest/hlspush`. The reproduction with ffmpeg passes, and `status --check` then finds no problem.

@@ -28,7 +28,7 @@ The renditions now share the decision.
 **Cost.** A new AES-128 stream fetches one key and segment of each rendition twice, and starts [up to two segments later](n389-wrapped-key-delays-start-of-pull.md) if its key file is not the raw key. A rendition's start waits up to 500 ms for the others' playlists.
 Segments between two discontinuities are omitted even if only one of the two changed their section.
 
-**Tests.** `TestNewStreamPublishesNoSegmentWithALaterKey`, `TestClearRenditionStartsAtTheRestartOfAnEncryptedOne` and `TestBacklogGetsNoResourceOfAnotherEncoderProcess`.
+**Tests.** `TestNewStreamPublishesNoSegmentWithALaterKey`, `TestRenditionsThatStartOnBothSidesOfADiscontinuityGetEqualSequenceNumbers` and `TestBacklogGetsNoResourceOfAnotherEncoderProcess`.
 On real processes, with a scripted server and real AES-128, five cases served undecryptable segments before, and none after.
 
 ## Sections and SAMPLE-AES keys, which no segment confirms
@@ -52,3 +52,5 @@ On real processes, with a scripted server and real AES-128, five cases served un
 if one of the two discontinuities has expired or is not listed yet. Withholding them would also drop the backlog after a single restart, which looks the same.
 ffmpeg 5.1 leaves its section empty until it lists its first segment, so a publisher that resumes in that interval, after segments have expired, drops its backlog instead.
 `TestNewStreamGetsNoSectionOfARestartThatIsNotListed` and `TestBacklogGetsNoSectionOfALaterEncoderProcess` are expected to fail.
+
+**Later.** [The run model](../../design/ingest/run-model.md) has ended this, or made it a reported refusal. The text above describes the code before it.

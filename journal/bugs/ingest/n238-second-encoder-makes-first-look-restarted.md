@@ -10,4 +10,4 @@
 
 **Cost.** None found.
 
-**Test.** `TestSecondEncoderThatUploadsAtTheSameTimesCostsTheFirstNoSegment` and `TestSegmentThatIsHeldWhenTheEncoderRestartsIsPublished` in `internal/ingest/hlspush`. All 300 schedules pass.
+**Test.** `TestSecondEncoderThatUploadsAtTheSameTimesReplacesTheFirstWithoutALoss` and `TestSegmentThatIsHeldWhenTheEncoderRestartsIsPublished` in `internal/ingest/hlspush`. All 300 schedules pass.

@@ -10,4 +10,6 @@
 
 **Cost.** Two encoders with equal files that stay at one number are still published as one, with no discontinuity when the earlier one stops. With different files the stream stops during the overlap and for two segments more, and until a restart if neither fragment numbers nor times differ.
 
-**Test.** `TestStreamContinuesWhenOneOfTwoTiedEncodersStops` and `TestOverlapWithNumbersFromTheClockGivesNoOtherSection` in `internal/ingest/hlspush`. `TestSurvivorOfTwoEncodersAtOneNumberGetsADiscontinuity` shows the missing discontinuity as an expected failure.
+**Test.** `TestOverlapAtOneNumberIsDecidedByTimestamps` and `TestOverlapWithNumbersFromTheClockGivesNoOtherSection` in `internal/ingest/hlspush`. `TestSurvivorOfTwoEncodersAtOneNumberGetsADiscontinuity` shows the missing discontinuity as an expected failure.
+
+**Later.** [The run model](../../design/ingest/run-model.md) has ended this, or made it a reported refusal. The text above describes the code before it.

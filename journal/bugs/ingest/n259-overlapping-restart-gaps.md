@@ -17,3 +17,5 @@ A variant that lacks the segment that another has just listed now defers its res
 
 **Test.** `TestSegmentThatWaitsForASecondEncodersSectionIsPublished`, `TestSecondEncoderBetweenTwoVariantsOfTheFirstCausesNoGap` and `TestRestartWithinARoundOfItsPredecessorIsPublished` in `internal/ingest/hlspush`.
 The expected failure is `TestSecondEncoderBetweenTwoDistantVariantsOfTheFirstCausesNoGap`. The reproduction with ffmpeg is a race, so a scripted encoder checked the second fix on real processes.
+
+**Later.** [The run model](../../design/ingest/run-model.md) has ended this, or made it a reported refusal. The text above describes the code before it.

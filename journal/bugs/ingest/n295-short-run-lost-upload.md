@@ -32,3 +32,5 @@ Restarts within a segment of parts, and series of one-segment processes, can als
 
 **Tests.** `TestUndatedRestartAfterOneSegmentSurvivesALostUpload`, `TestFailedRetryOfTheFirstSegmentIsNoRestart`, `TestRestartIsDetectedWhileSegmentsWaitForAResource`, `TestRestartWithHigherNumbersSurvivesALostUpload`
 and `TestSegmentsOfADiscardedTieAreReported` in `internal/ingest/hlspush`. `TestRestartAfterOneSegmentSurvivesTwoLostUploads`, `TestRestartWithHigherNumbersAfterOneSegmentSurvivesALostUpload` and `TestLostOnlySegmentGetsNoBodyOfTheNextProcess` are expected to fail.
+
+**Later.** [The run model](../../design/ingest/run-model.md) has narrowed this. The text above describes the code before it.

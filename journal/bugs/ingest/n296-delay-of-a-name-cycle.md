@@ -1,4 +1,4 @@
-# N296: an upload that was delayed until its name was reused could be misplaced (partly open)
+# N296: an upload that was delayed until its name was reused could be misplaced
 
 **Found by** a seeded model of one encoder, which a fixer (a model) wrote after a tester (also a model) had seen untraced wrong answers. The same uploads showed it on real processes.
 
@@ -14,3 +14,5 @@ A segment can get the wrong entry or section, and `problems` reports two encoder
 
 **Tests.** `TestPartThatIsDelayedForACycleOfNamesStaysInItsSegment`, `TestSegmentThatIsDelayedForACycleOfNamesKeepsItsEntry` and `TestSegmentWaitsForAKeyWhoseUploadIsOvertaken` in `internal/ingest/hlspush`.
 `TestBurstOfWrappingNamesAfterARestartKeepsItsEntries` is expected to fail.
+
+**Later.** [The run model](../../design/ingest/run-model.md) has ended this, or made it a reported refusal. The text above describes the code before it.

@@ -1,4 +1,4 @@
-# N297: a restart without a discontinuity mixes byte-range parts (open)
+# N297: a restart without a discontinuity mixes byte-range parts
 
 **Found by** a fixer, which is a model, while testing the case that N280 left out. A scripted encoder showed it on real processes.
 
@@ -9,3 +9,5 @@
 **Failed attempt.** A playlist that listed the file as open, after an upload with other bytes in the first range, counted as a restart. One process with delayed playlists sends the same requests, and had every segment published twice ([N375](n375-rewritten-header-repeats-segments.md)).
 
 **Test.** `TestRestartWithoutADiscontinuityTagMixesNoByteRanges` in `internal/ingest/hlspush` is expected to fail.
+
+**Later.** [The run model](../../design/ingest/run-model.md) has ended this, or made it a reported refusal. The text above describes the code before it.

@@ -1,4 +1,4 @@
-# N298: an unpaired segment got the section of an immediate restart (partly open)
+# N298: an unpaired segment got the section of an immediate restart
 
 **Found by** a seeded model of one encoder, which a fixer (a model) wrote after a tester (also a model) had seen untraced wrong answers. The same uploads showed it on real processes.
 
@@ -19,3 +19,5 @@ A waiting segment that preceded the next process's section got the one that was 
 
 **Tests.** `TestSegmentThatOnlyTheNextProcessListsGetsNoOtherSection`, `TestSectionIsLostTogetherWithTheSegmentOfItsDiscontinuity`, `TestSegmentWhoseSectionIsLostGetsNoneFromAnImmediateRestart` and `TestFirstSegmentWaitsForTheRetryOfItsSection` in `internal/ingest/hlspush`.
 `TestFirstSegmentKeepsItsSectionThroughAnImmediateRestart`, `TestLastSegmentKeepsItsSectionThroughAnImmediateRestart`, `TestImmediateRestartWithPartsLosesNoSegment` and `TestWithheldPartsKeepTheirSectionThroughARestart` are expected to fail.
+
+**Later.** [The run model](../../design/ingest/run-model.md) has ended this, or made it a reported refusal. The text above describes the code before it.

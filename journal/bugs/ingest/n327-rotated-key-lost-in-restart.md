@@ -16,3 +16,5 @@
 
 **Test.** `TestRotatedKeySurvivesARestartOfThePublisher`, `TestSegmentsOfAMissedKeyDoNotGetTheNextKey` and `TestWrappedKeyThatRotatesAtARestartIsPublished` in `internal/ingest/hlspush`.
 `TestSegmentOfAKeyThatAnEarlierReleaseMissedDoesNotGetTheNextKey` and `TestSegmentOfAKeyThatIsMissedAfterOneSegmentDoesNotGetTheNextKey` are expected to fail.
+
+**Later.** [The run model](../../design/ingest/run-model.md) has ended this, or made it a reported refusal. The text above describes the code before it.

@@ -27,6 +27,8 @@ Where the pull itself withholds, one byte of padding needs a start that `startsW
 **Open.** If the first AES-128 key that rotates is also overwritten before its segment is listed, that segment is withheld and reported. Only a request after each segment of every encrypted stream would fetch it,
 which `TestKeyIsNotFetchedAgainForMediaWithOneByteOfPadding` forbids for a constant key. A SAMPLE-AES rotation is missed while requests for the key fail, and in a backlog that also has a discontinuity or follows expired segments; those segments may get another key.
 
-**Tests.** `TestKeyThatRotatesUnderOneNameIsFetchedAgain`, `TestOpaqueKeyThatDiffersInEachResponseIsUploadedOnce` and `lost_key_test.go` in `internal/ingest/hlspull`. `TestKeyThatIsOverwrittenBeforeItsOnlySegmentIsListedIsFetched` is expected to fail.
+**Tests.** `TestKeyThatRotatesUnderOneNameIsFetchedAgain`, `TestOpaqueKeyThatDiffersInEachResponseIsUploadedOnce` and `lost_key_test.go` in `internal/ingest/hlspull`. `TestSegmentWhoseKeyIsOverwrittenBeforeItIsListedIsReported` is expected to fail.
 With ffmpeg's `periodic_rekey` and a key for each segment, three segments of each rendition were undecryptable before, and none after. With rotations after one to three segments, two were lost before, and none after.
 The rules for SAMPLE-AES and encrypted sections ran only on virtual time and with a scripted server, because ffmpeg writes neither.
+
+**Later.** [The run model](../../design/ingest/run-model.md) has narrowed this. The text above describes the code before it.

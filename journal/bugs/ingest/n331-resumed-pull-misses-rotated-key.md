@@ -23,5 +23,5 @@ that the key file is a raw key. That is the published segment or, if it has expi
 
 **Cost.** Such a backlog, at most 30 segments, is published when all of it has been fetched. If the published segment has expired, one AES-128 key and segment are fetched twice.
 
-**Tests.** `TestResumedPullWithALostKeyKeepsThePlaylistLength` and `TestResumedPullWithholdsTheSegmentsOfALostKey`. With ffmpeg's `periodic_rekey`, six entries and an outage of 8 s, each rendition served
+**Tests.** `TestResumedPullWithholdsTheSegmentsOfALostKey` and `TestResumedPullWithholdsTheSegmentsOfALostKey`. With ffmpeg's `periodic_rekey`, six entries and an outage of 8 s, each rendition served
 an undecryptable segment before, and none after.

@@ -10,4 +10,4 @@
 
 **Cost.** A new stream that starts just before a restart is listed may again give its first three segments the new section (N227). That affects those segments, whereas this bug lasted for the whole broadcast.
 
-**Test.** `TestLeadingAndTrailingRenditionsStartOnOneSideOfADiscontinuity` in `internal/ingest/hlspull`. The reproduction passes on real processes.
+**Test.** `TestRenditionsThatStartOnBothSidesOfADiscontinuityGetEqualSequenceNumbers` in `internal/ingest/hlspull`. The reproduction passes on real processes.

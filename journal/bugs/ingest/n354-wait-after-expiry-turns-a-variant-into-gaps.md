@@ -10,4 +10,4 @@
 
 **Cost.** A backlog gets the section of a restart that is not listed yet again, if segments have expired (N227).
 
-**Test.** `TestBacklogWithAnotherSectionIsRelayedWithoutAWaitAfterExpiry` in `internal/ingest/hlspull`. The reproduction passes on real processes.
+**Test.** `TestBacklogWithAnotherSectionIsRelayedWithTheNextSegmentAfterExpiry` in `internal/ingest/hlspull`. The reproduction passes on real processes.

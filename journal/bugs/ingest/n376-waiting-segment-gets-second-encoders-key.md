@@ -1,4 +1,4 @@
-# N376: a segment that waits for its section can get a second encoder's key (open)
+# N376: a segment that waits for its section can get a second encoder's key
 
 **Found by** a fixer, which is a model, with seed 221 of `overlap_property_test.go`. It has shown only on virtual time, and predates the fixes of N295 to N298.
 
@@ -9,3 +9,5 @@
 **Fix.** None was attempted. Give each encoder process its own key names.
 
 **Test.** `TestSegmentThatWaitsForItsSectionKeepsItsKey` in `internal/ingest/hlspush` is expected to fail.
+
+**Later.** [The run model](../../design/ingest/run-model.md) has ended this, or made it a reported refusal. The text above describes the code before it.

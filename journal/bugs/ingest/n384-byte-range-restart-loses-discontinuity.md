@@ -1,4 +1,4 @@
-# N384: a restart within a segment of byte ranges can lose its declared discontinuity (open)
+# N384: a restart within a segment of byte ranges can lose its declared discontinuity
 
 **Found by** an independent tester, which is a model, with a scripted encoder on real processes.
 
@@ -9,3 +9,5 @@
 **Fix.** None was attempted. Start the next process at a new number and file name.
 
 **Test.** `TestRestartAfterAnUnpublishedByteRangeKeepsItsDiscontinuity` in `internal/ingest/hlspush` is expected to fail.
+
+**Later.** [The run model](../../design/ingest/run-model.md) has ended this, or made it a reported refusal. The text above describes the code before it.

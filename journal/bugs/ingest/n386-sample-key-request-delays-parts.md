@@ -1,4 +1,4 @@
-# N386: unanswered requests for a constant SAMPLE-AES key delay a pull's parts (open)
+# N386: unanswered requests for a constant SAMPLE-AES key delay a pull's parts
 
 **Found by** an independent tester, which is a model, on real processes with a scripted HLS server. It is a regression of the fix of [N328](n328-pull-keeps-rotated-key.md).
 
@@ -8,4 +8,6 @@
 
 **Fix.** None was attempted. Without the request, every segment after a rotation gets the wrong key without a report, which is worse. A timeout of one part would do the same with a slow key server.
 
-**Test.** `TestUnansweredRequestForAConstantSampleKeyDelaysNoPart` in `internal/ingest/hlspull` is expected to fail.
+**Test.** `TestPartsThatWaitForTheirSampleKeyAreReported` in `internal/ingest/hlspull` is expected to fail.
+
+**Later.** [The run model](../../design/ingest/run-model.md) has ended this, or made it a reported refusal. The text above describes the code before it.

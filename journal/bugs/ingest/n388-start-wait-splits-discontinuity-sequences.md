@@ -1,4 +1,4 @@
-# N388: a new pull's renditions start on both sides of a discontinuity (open)
+# N388: a new pull's renditions start on both sides of a discontinuity
 
 **Found by** an independent tester, which is a model, on real processes with a scripted HLS server. It has the symptom of [N351](n351-discarded-start-splits-discontinuity-sequences.md). The cause predates the fix of [N328](n328-pull-keeps-rotated-key.md),
 whose longer wait adds a trigger.
@@ -10,4 +10,6 @@ It took subtitles that trailed by 2.5 s, or a key rotation just before the disco
 
 **Fix.** None was attempted; the followers would have to agree on one position. The shorter wait gave the second trigger wrong keys without a report, and does not avoid the first.
 
-**Test.** `TestRenditionThatTrailsByOverTwoSegmentsStartsAtTheSameDiscontinuity` in `internal/ingest/hlspull` is expected to fail. It has the first trigger.
+**Test.** `TestRenditionsThatStartOnBothSidesOfADiscontinuityGetEqualSequenceNumbers` in `internal/ingest/hlspull` is expected to fail. It has the first trigger.
+
+**Later.** [The run model](../../design/ingest/run-model.md) has ended this, or made it a reported refusal. The text above describes the code before it.

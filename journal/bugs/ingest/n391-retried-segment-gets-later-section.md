@@ -1,4 +1,4 @@
-# N391: a pulled segment that is retried across an encoder restart gets the later section or SAMPLE-AES key (open)
+# N391: a pulled segment that is retried across an encoder restart gets the later section or SAMPLE-AES key
 
 **Found by** an independent tester, which is a model, on real processes with a scripted HLS server. It is a case of [N227](n227-pull-backlog-gets-overwritten-key.md), and no regression.
 
@@ -9,3 +9,5 @@
 **Fix.** None was attempted. A local playlist has already listed those entries with that name, so they cannot simply get the name of the pull's copy.
 
 **Test.** `TestSegmentThatIsRetriedAcrossARestartKeepsItsSection` in `internal/ingest/hlspull` is expected to fail. It uses a section.
+
+**Later.** [The run model](../../design/ingest/run-model.md) has ended this, or made it a reported refusal. The text above describes the code before it.

@@ -1,4 +1,4 @@
-# N394: a pulled segment after a restart gets the old section or SAMPLE-AES key if the new one cannot be fetched (open)
+# N394: a pulled segment after a restart gets the old section or SAMPLE-AES key if the new one cannot be fetched
 
 **Found by** an independent tester, which is a model, on real processes with a scripted HLS server. It is no regression.
 
@@ -9,3 +9,5 @@
 **Fix.** None was attempted. Omitting such a segment would lose it also where the file has not changed.
 
 **Test.** `TestRestartWhoseSectionCannotBeFetchedDoesNotGetTheEarlierOne` in `internal/ingest/hlspull` is expected to fail. It uses a section.
+
+**Later.** [The run model](../../design/ingest/run-model.md) has ended this, or made it a reported refusal. The text above describes the code before it.

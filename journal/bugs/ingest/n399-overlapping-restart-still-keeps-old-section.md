@@ -1,4 +1,4 @@
-# N399: an overlapping restart can still give all segments the old process's section (open)
+# N399: an overlapping restart can still give all segments the old process's section
 
 **Found by** an independent tester, which is a model, on real processes. It is what remains of [N382](n382-overlapping-restart-keeps-old-section.md).
 
@@ -9,3 +9,5 @@
 **Fix.** None was attempted, because no time remained to test one, and the first fix of N382 had caused [N395](n395-delayed-overlap-keeps-other-section.md). Give each encoder process its own section name, or stop the old one first.
 
 **Test.** `TestSuccessorKeepsItsSectionIfTheLastPlaylistStartsAtItsFirstNumber` in `internal/ingest/hlspush` is expected to fail.
+
+**Later.** [The run model](../../design/ingest/run-model.md) has ended this, or made it a reported refusal. The text above describes the code before it.

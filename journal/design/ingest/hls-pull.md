@@ -1,6 +1,6 @@
 # Pulling an existing origin
 
-> The puller feeds the push adapter. 6 to 8 ms more on loopback.
+> **Superseded** in its local playlist by [the run model](run-model.md). The puller feeds the push adapter. 6 to 8 ms more on loopback.
 
 **Problem.** A broadcaster's packager may only serve HLS and not push it.
 

@@ -13,6 +13,8 @@ const (
 	arrivalWindow = 2 * ExchangeInterval
 	// defaultArrivalRate applies to edges that report none, as those of the previous release.
 	defaultArrivalRate = 200
+	// maxConcentration bounds the joins of an edge with little room, as a multiple of an even share of its zone's.
+	maxConcentration = 4
 	// A drain has moved every session after drainDuration. It redirects for at least 8 s.
 	drainDuration = 5 * time.Second
 	// joinShareDecay averages the joins over about a second.
@@ -79,6 +81,12 @@ func (r *Router) isWithinShare(sent *recentCount, total, senderCount float64) bo
 func (r *Router) canSendJoin(s *snapshot, z *zoneView) bool {
 	senderCount := max(s.sent.networkJoinCount/max(s.sent.ownJoinCount, 1), 1)
 	return r.isWithinShare(&s.sent.joinsByZone[z.index], z.joinRate*arrivalWindow.Seconds(), senderCount)
+}
+
+// isTooConcentrated reports whether a join must skip z, because its few open edges would be full long before their next report.
+// canSendJoin cannot tell: an audience that stops growing hides the other senders.
+func (r *Router) isTooConcentrated(z *zoneView) bool {
+	return float64(z.JoinRoom) < z.joinRate && r.drawIndex(max(z.HealthyCount, 1)) >= maxConcentration*z.OpenCount
 }
 
 // canSendSession reports whether a session to edge stays within its arrival rate, and within room, if senderCount edges send as many.

@@ -13,6 +13,8 @@ const (
 	minLastHopRoom = 12
 	// rankAboveRate is that of a zone that has had this edge's share of its arrivals. It is the lowest.
 	rankAboveRate = math.MinInt32
+	// maxJoinWaitTime bounds the wait of a join for an edge that can pay for it.
+	maxJoinWaitTime = 950 * time.Millisecond
 	// maxRetryJitter spreads the joins that one report has misled. Otherwise the next report would mislead them together again.
 	maxRetryJitter = 300 * time.Millisecond
 )
@@ -69,7 +71,7 @@ func (r *Router) RouteJoin(join Join) JoinRoute {
 	}
 	// This edge was chosen for room that it no longer has, so the other figures are out of date too.
 	if len(join.Via) > 0 && !hasOwnRoom && join.WaitTime < reportDelay {
-		return JoinRoute{RetryDelay: reportDelay - join.WaitTime + time.Duration(r.drawIndex(int(maxRetryJitter)))}
+		return r.holdJoin(join)
 	}
 	for _, z := range r.rankJoinZones(s, join, own, hasOwnRoom) {
 		target, _ := r.chooseEdge(s, z.zone, computeJoinPenalty)
@@ -80,13 +82,13 @@ func (r *Router) RouteJoin(join Join) JoinRoute {
 			continue
 		}
 		isLocal := target == s.self && !join.NeedsRedirect
-		// The whole network is above its arrival rate. The target would close the connection, and the viewer would come back at once.
-		isUnaffordable := !isLocal && z.rank == rankAboveRate && own.IsSlow
-		mayBeFull := target != s.self && s.estimateFill(target) > 1 // Earlier redirects may have filled it.
-		if (isUnaffordable || mayBeFull) && join.WaitTime < reportDelay {
-			return JoinRoute{RetryDelay: reportDelay - join.WaitTime}
-		} else if isUnaffordable {
-			return JoinRoute{} // Retry-After paces the retries.
+		isAboveRate := !isLocal && z.rank == rankAboveRate // So is every other zone.
+		if target != s.self && s.estimateFill(target) > 1 && join.WaitTime < reportDelay {
+			return r.holdJoin(join) // Earlier redirects may have filled it.
+		} else if isAboveRate && join.WaitTime < maxJoinWaitTime {
+			return JoinRoute{RetryDelay: min(ExchangeInterval, maxJoinWaitTime-join.WaitTime)}
+		} else if isAboveRate && own.IsSlow {
+			return JoinRoute{} // The target would close the connection, and the viewer would come back at once. Retry-After paces it.
 		}
 		if len(join.Via) == 0 {
 			s.sent.joinsByZone[z.index].increment()
@@ -99,16 +101,21 @@ func (r *Router) RouteJoin(join Join) JoinRoute {
 	return JoinRoute{}
 }
 
+// holdJoin makes join wait for newer reports.
+func (r *Router) holdJoin(join Join) JoinRoute {
+	return JoinRoute{RetryDelay: reportDelay - join.WaitTime + time.Duration(r.drawIndex(int(maxRetryJitter)))}
+}
+
 // rankJoinZones returns the zones with room, the best for join first. own is the load of this edge.
 func (r *Router) rankJoinZones(s *snapshot, join Join, own Load, hasOwnRoom bool) []zoneChoice {
 	return r.rankZones(s, func(z *zoneView) (rank, room int) {
 		if room = z.JoinRoom; z.zone == s.self.zone {
 			room = s.getZoneRoom(own)
 		}
-		switch {
-		case z.zone == s.self.zone && hasOwnRoom && len(join.Via) > 0: // Another edge has chosen this zone.
+		switch canAdmit := z.zone == s.self.zone && hasOwnRoom; {
+		case canAdmit && len(join.Via) > 0: // Another edge has chosen this zone.
 			return math.MaxInt32, room
-		case !r.canSendJoin(s, z):
+		case !r.canSendJoin(s, z), !canAdmit && r.isTooConcentrated(z):
 			return rankAboveRate, room
 		case len(join.Via) == maxHopCount-1 && room < minLastHopRoom*len(z.edges):
 			return rankAboveRate + 1, room

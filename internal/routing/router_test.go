@@ -72,7 +72,7 @@ func (n *testNetwork) advanceTime(duration time.Duration) {
 
 // routeJoin returns the edge that the one called name chooses for a viewer from zone, or the zero Edge.
 func (n *testNetwork) routeJoin(name, zone string) Edge {
-	return n.routers[name].RouteJoin(Join{ViewerZone: zone, NeedsRedirect: true, WaitTime: reportDelay}).Hop.Edge
+	return n.routers[name].RouteJoin(Join{ViewerZone: zone, NeedsRedirect: true, WaitTime: maxJoinWaitTime}).Hop.Edge
 }
 
 func hashEdgeName(name string) EdgeID { return EdgeID(xxhash.Sum64String(name)) }
@@ -238,6 +238,7 @@ func TestSlowEdgeGetsJoinsOnlyIfNoOtherHasRoom(t *testing.T) {
 		}
 	}
 	n.setLoad(newHealthyLoad(0, 10), "1", "2")
+	n.repeatLoad(arrivalWindow, newHealthyLoad(0, 10), "1", "2") // The 100 joins have used up the zone's arrival rate.
 	requireEdge(t, n.routers["1"].RouteJoin(Join{ViewerZone: "a"}).Hop.Edge, "0")
 }
 

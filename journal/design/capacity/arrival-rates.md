@@ -1,6 +1,6 @@
 # Routing by arrival rates
 
-> Joins, moves and returns each take a share of their target's arrival rate. That replaced seven rules, but not their lines. Most of the gain in stability is admission's.
+> Joins, moves and returns each take a share of their target's arrival rate. That replaced six rules, but not their lines. Most of the gain in stability is admission's.
 
 This supersedes the rules for late edges in [routing-by-zone](routing-by-zone.md) and [slow-edge](slow-edge.md). The figures are from the [fleet simulation](fleet-simulation.md) unless they say otherwise.
 
@@ -62,6 +62,9 @@ With the new routing and the old admission, a slow edge still evacuated: 11,280 
 
 We had expected better information to help. But joins that one report has misled wake together, and the next report misleads them together.
 
+**Few open edges.** We deleted the rule that a zone with few open edges passes joins on, because only open edges count in its rate. With 1,500 edges and 5% more joins than fit, one edge then got 4,700 joins a second.
+A full network stops growing, so every entry edge took itself for the only sender. The rule is back, and a join that no zone can pay for waits up to 950 ms. Two seeds gave 245 and 1,541, where the old policy had 585 in one run.
+
 ## What went
 
 | Rule | Now |
@@ -70,7 +73,6 @@ We had expected better information to help. But joins that one report has misled
 | A late edge held its reloads 0.5 s for newer reports, and 1.6 s if a fifth of the edges on several machines were slow | It moves at once |
 | The reserve was open only to the zone's only slow edge | The slow edges divide each target's room |
 | Budgets of returns for each zone and edge | The shared counter |
-| A zone with few open edges passed joins on | Only open edges count in its rate |
 | The nearest zones kept the reserve for a lone edge | The whole network does |
 | An edge was slow for 30 s after it was late | 5 s |
 

@@ -60,8 +60,11 @@ func (n *monitoredNode) readCounters(ctx context.Context) (counters, error) {
 		return nil, fmt.Errorf("scrape %s, which is %s: %w\n%s", n.Name, n.GetState(), err, n.ReadLogTail(3))
 	}
 	values := counters(ingestdelay.ReadBuckets(metrics))
-	for _, name := range []string{fetchesMetric, storedMetric, sentMetric, sentBytesMetric, watchBytesMetric, retriesMetric, failoversMetric} {
+	for _, name := range []string{fetchesMetric, storedMetric, sentMetric, sentBytesMetric, retriesMetric, failoversMetric} {
 		values[name] = metrics.Sum(name)
+	}
+	for _, direction := range []string{"sent", "received"} {
+		values[controlBytesMetric+direction] = metrics.Sum(controlBytesMetric, "direction", direction)
 	}
 	for name, event := range map[string]string{retriesMetric: "retry ", "segrelay_parent_switches_total": "switch ", "segrelay_viewer_refusals_total": "error "} {
 		for _, metric := range metrics[name].GetMetric() {

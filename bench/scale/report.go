@@ -229,7 +229,7 @@ func (m *mergedRun) measureHeldDelay(tier config.Tier, kind viewerKind, phaseInd
 
 func (m *mergedRun) writeTiers(table io.Writer) {
 	fmt.Fprintln(table, "\n== Nodes (CPU in cores per node; peak is the busiest second of any node; held is upload to node, without the failed nodes) ==\n"+
-		"phase\ttier\tCPU mean\tCPU peak\tmost MB\tmost Mbps to children\twatch B/s per node\theld p50\tp99\tpart held p50\tp99\tfailovers\tretries")
+		"phase\ttier\tCPU mean\tCPU peak\tmost MB\tmost Mbps to children\tmost control B/s out\tin\theld p50\tp99\tpart held p50\tp99\tfailovers\tretries")
 	for index, current := range m.plan.Phases {
 		seconds := (current.End - current.Start).Seconds()
 		for _, tier := range config.ListTiers() {
@@ -239,9 +239,11 @@ func (m *mergedRun) writeTiers(table io.Writer) {
 			}
 			var cores gauge
 			var memory int64
-			var sentBytes float64
+			var sentBytes, controlSentBytes, controlReceivedBytes float64
 			for _, node := range nodes {
 				cores.merge(node.Phases[index].Cores)
+				controlSentBytes = max(controlSentBytes, node.Phases[index].Counters[controlBytesMetric+"sent"])
+				controlReceivedBytes = max(controlReceivedBytes, node.Phases[index].Counters[controlBytesMetric+"received"])
 				memory, sentBytes = max(memory, node.Phases[index].MemoryMB), max(sentBytes, node.Phases[index].Counters[sentBytesMetric])
 			}
 			var held string
@@ -249,8 +251,8 @@ func (m *mergedRun) writeTiers(table io.Writer) {
 				delay := m.measureHeldDelay(tier, kind, index)
 				held += "\t≤ " + report.FormatDelay(delay.Quantile(0.5)) + "\t≤ " + report.FormatDelay(delay.Quantile(0.99))
 			}
-			fmt.Fprintf(table, "%s\t%s\t%.4f\t%.2f\t%d\t%.1f\t%.0f%s\t%.0f\t%.0f\n", current.Name, tier, cores.computeMean(), cores.Peak, memory,
-				sentBytes*8/1e6/seconds, sum[watchBytesMetric]/seconds/float64(len(nodes)), held, sum[failoversMetric], sum[retriesMetric])
+			fmt.Fprintf(table, "%s\t%s\t%.4f\t%.2f\t%d\t%.1f\t%.0f\t%.0f%s\t%.0f\t%.0f\n", current.Name, tier, cores.computeMean(), cores.Peak, memory,
+				sentBytes*8/1e6/seconds, controlSentBytes/seconds, controlReceivedBytes/seconds, held, sum[failoversMetric], sum[retriesMetric])
 		}
 	}
 }

@@ -121,13 +121,14 @@ type nodeUsage struct {
 type counters map[string]float64
 
 const (
-	fetchesMetric    = "segrelay_upstream_fetches_total"
-	storedMetric     = "segrelay_segments_stored_total"
-	sentMetric       = "segrelay_peer_segments_sent_total"
-	sentBytesMetric  = "segrelay_peer_segment_bytes_sent_total"
-	watchBytesMetric = "segrelay_peer_watch_bytes_total"
-	retriesMetric    = "segrelay_upstream_retries_total"
-	failoversMetric  = "segrelay_failovers_total"
+	fetchesMetric   = "segrelay_upstream_fetches_total"
+	storedMetric    = "segrelay_segments_stored_total"
+	sentMetric      = "segrelay_peer_segments_sent_total"
+	sentBytesMetric = "segrelay_peer_segment_bytes_sent_total"
+	// controlBytesMetric has the label direction, whose value follows it in a key of counters.
+	controlBytesMetric = "segrelay_peer_control_bytes_total"
+	retriesMetric      = "segrelay_upstream_retries_total"
+	failoversMetric    = "segrelay_failovers_total"
 	// reasonPrefix precedes the reason of a retry, of a parent switch or of an error response.
 	reasonPrefix = "reason:"
 )

@@ -39,3 +39,4 @@ A client does the same reads, writes and cipher work as its server, so an edge t
 
 1. Do source addresses, pinning and the lag probe work on separate machines, and does cf66230 still stall once its generators have their own cores? A tenth of the size answers that.
 2. Does the capacity model carry 540,000 phones on 60 edges without a stall, where does it break, and does it recover? One machine holds about a tenth of that audience.
+3. Does the control traffic stay within its targets with 10,000 real edges, also through a crash and a takeover? One machine runs 974 nodes, or emulates the edges. At 2% of the bitrates, 70 machines of 8 cores hold them.

@@ -1,16 +1,15 @@
 package diskstore
 
 import (
-	"io"
 	"io/fs"
 	"log/slog"
 	"os"
 	"testing"
-	"testing/iotest"
 	"testing/synctest"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/segrelay/segrelay/internal/appendlog"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -21,22 +20,25 @@ func TestReadErrorIsRetriedAndDeletesNothing(t *testing.T) {
 		store.SaveState("state")
 		putDurably(t, store, sealSegment(t, 1))
 		store.Close()
-		for _, failureCount := range []int{maxReadAttempts, 1} {
-			openCounts := map[string]int{}
-			store, err := Open(Options{Directory: directory, Logger: slog.New(slog.DiscardHandler), openFile: func(path string) (io.ReadCloser, error) {
-				if openCounts[path]++; openCounts[path] <= failureCount {
-					return io.NopCloser(iotest.ErrReader(&fs.PathError{Op: "read", Path: path, Err: unix.EIO})), nil
+		writeSegmentFile(t, directory, sealSegment(t, 2))
+		for _, failureCount := range []int{appendlog.MaxReadAttempts, 1} {
+			readCounts := map[string]int{}
+			readAt := func(file *os.File, buffer []byte, offset int64) (int, error) {
+				if readCounts[file.Name()]++; readCounts[file.Name()] <= failureCount {
+					return 0, &fs.PathError{Op: "read", Path: file.Name(), Err: unix.EIO}
 				}
-				return os.Open(path)
-			}})
+				return file.ReadAt(buffer, offset)
+			}
+			store, err := Open(Options{Directory: directory, Logger: slog.New(slog.DiscardHandler), readAt: readAt})
 			if err != nil {
 				t.Fatal(err)
 			}
-			hasState, hasSegment := store.LoadState(new(string)), false
-			store.LoadSegments(t.Context(), func(*segment.Segment) { hasSegment = true })
-			if expected := failureCount < maxReadAttempts; hasState != expected || hasSegment != expected || store.CountDamaged() != 0 {
-				t.Errorf("%d read errors: loaded state %v and segment %v, expected %v; %d files count as damaged",
-					failureCount, hasState, hasSegment, expected, store.CountDamaged())
+			hasState, segmentCount := store.LoadState(new(string)), 0
+			store.LoadSegments(t.Context(), func(*segment.Segment) { segmentCount++ })
+			expectedCount := map[bool]int{true: 2}[failureCount < appendlog.MaxReadAttempts]
+			if hasState != (expectedCount > 0) || segmentCount != expectedCount || store.CountDamaged() != 0 {
+				t.Errorf("%d read errors: loaded state %v and %d segments, expected %d; %d files count as damaged",
+					failureCount, hasState, segmentCount, expectedCount, store.CountDamaged())
 			}
 			store.Close()
 		}

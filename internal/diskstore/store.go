@@ -2,16 +2,15 @@
 // and a publisher's spool. Callers declare what the set holds; a background writer makes the directory
 // match and retries after errors, so a slow or full device never blocks them.
 //
-// Format 1 is the subdirectory "v1" with one frame per file and "state.json". Both carry their digest,
-// so a torn or damaged file is detected when it is loaded.
+// The subdirectory "v1" holds "state.json" and an appendlog.Log with one frame per record. Both carry their digest,
+// so torn or damaged content is detected when it is loaded. See segment_files.go for what earlier releases wrote.
 package diskstore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"log/slog"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,6 +19,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/segrelay/segrelay/internal/appendlog"
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/wakeup"
@@ -28,7 +28,6 @@ import (
 const (
 	formatDirectory = "v1"
 	stateFileName   = "state.json"
-	segmentSuffix   = ".segment"
 	// temporarySuffix follows the name of a file that is renamed once it is fsynced.
 	temporarySuffix = ".new"
 )
@@ -38,12 +37,14 @@ type Options struct {
 	// Directory is created if necessary. One process uses it at a time.
 	Directory string
 	Logger    *slog.Logger
-	// OnChange, if set, is called after IsDurable has changed for a segment. No lock of the store is held.
-	OnChange func(*segment.Segment)
+	// OnChange, if set, is called after IsDurable has changed for some segments. No lock of the store is held.
+	OnChange func([]*segment.Segment)
 	// SyncFile replaces (*os.File).Sync, so that tests can simulate a slow or failing device.
 	SyncFile func(*os.File) error
-	// openFile replaces os.Open for loading, so that tests can simulate read errors.
-	openFile func(path string) (io.ReadCloser, error)
+	// readAt is appendlog.Options.ReadAt, for every file that is loaded.
+	readAt func(file *os.File, buffer []byte, offset int64) (int, error)
+	// logFileSize is appendlog.Options.FileSize.
+	logFileSize int64
 }
 
 // Store is safe for concurrent use.
@@ -51,41 +52,55 @@ type Store struct {
 	options   Options
 	directory string
 	lock      *os.File
-	wake      chan struct{}
-	stop      context.CancelFunc
-	stopped   chan struct{}
-	changed   cache.Notifier
-	// isPathDurable and auditQueue belong to the writer goroutine.
+	log       *appendlog.Log
+	// writeDue and reclaimDue have capacity 1.
+	writeDue, reclaimDue chan struct{}
+	stop                 context.CancelFunc
+	workers              sync.WaitGroup
+	changed              cache.Notifier
+	// isPathDurable belongs to the writer goroutine.
 	isPathDurable bool
-	auditQueue    []segment.Digest
 
-	mu    sync.Mutex
-	files map[segment.Digest]*file
-	// pending holds the members of files that are not durable.
-	pending  map[segment.Digest]*file
-	removals map[string]struct{} // file names
-	// pendingState is the encoded state until it is durable. state is the latest, durable or not.
-	state, pendingState *[]byte
-	// stateVersion counts the calls of SaveState, and durableStateVersion those that an fsync has covered.
+	mu      sync.Mutex
+	members map[segment.Digest]*member
+	// queues holds the members that await a write, in MSN order.
+	queues map[renditionKey][]*member
+	// loaded holds the members that await only an fsync, while needsLoadedSync is true.
+	loaded          []*member
+	needsLoadedSync bool
+	// obsoleteFiles holds the names of the segment files to delete.
+	obsoleteFiles []string
+	// state is the latest argument of SaveState or result of LoadState, durable or not.
+	state any
+	// stateVersion counts the changes of state, and durableStateVersion those that an fsync has covered.
 	stateVersion, durableStateVersion uint64
 
 	isLoaded bool
 	// busySince is when the writer last finished a batch or became busy. It is zero while nothing is pending.
 	busySince time.Time
-	// writeLatency is the longest time from Put to the fsync among the files of the last batch that had any.
+	// writeLatency is the longest time from Put to the fsync among the members of the last batch that had any.
 	writeLatency time.Duration
 	writeError   error
 	damagedCount int
 }
 
-// file is a member of the set. Store.mu guards its flags.
-type file struct {
-	segment   *segment.Segment
-	name      string
-	queuedAt  time.Time
-	mayExist  bool // a write has begun
-	isWritten bool // the content is in the file, but perhaps only in the page cache
+type renditionKey struct{ stream, rendition string }
+
+// member is a segment of the set. Store.mu guards its other fields.
+type member struct {
+	segment              *segment.Segment
+	queuedAt             time.Time
+	isDurable, isRemoved bool
+	// locations and fileName are its copies on the disk. A durable member has exactly one, in the log.
+	locations []appendlog.Location
+	fileName  string
 }
+
+func (m *member) getRendition() renditionKey {
+	return renditionKey{m.segment.Stream, m.segment.Rendition}
+}
+
+func (m *member) isPending() bool { return !m.isDurable && !m.isRemoved }
 
 // LockDirectory creates directory if necessary, and keeps other processes from locking it until the result is closed.
 func LockDirectory(directory string) (*os.File, error) {
@@ -112,32 +127,32 @@ func Open(options Options) (*Store, error) {
 	if options.SyncFile == nil {
 		options.SyncFile = (*os.File).Sync
 	}
-	if options.openFile == nil {
-		options.openFile = func(path string) (io.ReadCloser, error) { return os.Open(path) }
+	if options.readAt == nil {
+		options.readAt = (*os.File).ReadAt
 	}
 	if options.OnChange == nil {
-		options.OnChange = func(*segment.Segment) {}
+		options.OnChange = func([]*segment.Segment) {}
 	}
 	ctx, stop := context.WithCancel(context.Background())
+	directory := filepath.Join(options.Directory, formatDirectory)
 	store := &Store{
-		options:   options,
-		directory: filepath.Join(options.Directory, formatDirectory),
-		lock:      lock,
-		wake:      make(chan struct{}, 1),
-		stop:      stop,
-		stopped:   make(chan struct{}),
-		files:     map[segment.Digest]*file{},
-		pending:   map[segment.Digest]*file{},
-		removals:  map[string]struct{}{},
+		options: options, directory: directory, lock: lock, stop: stop,
+		writeDue: make(chan struct{}, 1), reclaimDue: make(chan struct{}, 1),
+		members: map[segment.Digest]*member{}, queues: map[renditionKey][]*member{},
+		log: appendlog.New(appendlog.Options{
+			Directory: directory, Logger: options.Logger, FileSize: options.logFileSize, SyncFile: options.SyncFile, ReadAt: options.readAt,
+		}),
 	}
-	go store.runWriter(ctx)
+	store.workers.Go(func() { store.runWriter(ctx) })
+	store.workers.Go(func() { store.runReclaimer(ctx) })
 	return store, nil
 }
 
 // Close writes one last batch and releases the directory.
 func (s *Store) Close() {
 	s.stop()
-	<-s.stopped
+	s.workers.Wait()
+	s.reclaim()
 	s.lock.Close()
 }
 
@@ -145,72 +160,98 @@ func (s *Store) Close() {
 func (s *Store) Put(added *segment.Segment) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.files[added.Digest] == nil {
-		name := formatFileName(added)
-		_, mayExist := s.removals[name]
-		s.addFile(&file{segment: added, name: name, mayExist: mayExist})
-		delete(s.removals, name)
-		s.wakeWriter()
+	if s.members[added.Digest] == nil {
+		s.members[added.Digest] = &member{segment: added}
+		s.enqueue(s.members[added.Digest])
 	}
 }
 
-// addFile adds a member that is not durable. The caller holds s.mu.
-func (s *Store) addFile(added *file) {
-	added.queuedAt = time.Now()
-	s.files[added.segment.Digest], s.pending[added.segment.Digest] = added, added
+// enqueue schedules a write of queued, unless it has one. The caller holds s.mu.
+func (s *Store) enqueue(queued *member) {
+	queue := s.queues[queued.getRendition()]
+	if slices.Contains(queue, queued) {
+		return
+	}
+	index, _ := slices.BinarySearchFunc(queue, queued.segment.MSN, func(other *member, msn uint64) int { return cmp.Compare(other.segment.MSN, msn) })
+	queued.queuedAt, queued.isDurable = time.Now(), false
+	s.queues[queued.getRendition()] = slices.Insert(queue, index, queued)
+	s.wakeWriter()
 }
 
-// Remove takes a segment out of the set. Its file is deleted with the next write, or within auditInterval.
+// dequeue reverts enqueue. The caller holds s.mu.
+func (s *Store) dequeue(queued *member) {
+	key := queued.getRendition()
+	if s.queues[key] = slices.DeleteFunc(s.queues[key], func(other *member) bool { return other == queued }); len(s.queues[key]) == 0 {
+		delete(s.queues, key)
+	}
+}
+
+// Remove takes a segment out of the set. It is erased from the disk after reclaimDelay.
 func (s *Store) Remove(removed *segment.Segment) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if member := s.files[removed.Digest]; member != nil {
-		delete(s.files, removed.Digest)
-		delete(s.pending, removed.Digest)
-		if member.mayExist { // This bounds the removals while the device hangs.
-			s.removals[member.name] = struct{}{}
-		}
+	if found := s.members[removed.Digest]; found != nil {
+		delete(s.members, removed.Digest)
+		found.isRemoved = true
+		s.dequeue(found)
+		s.releaseCopies(found)
 	}
 }
 
-// IsDurable reports whether the segment's file and directory entry have been fsynced.
+// releaseCopies schedules the erasure of owner's copies. The caller holds s.mu.
+func (s *Store) releaseCopies(owner *member) {
+	for _, location := range owner.locations {
+		s.log.Release(location)
+		wakeup.Send(s.reclaimDue)
+	}
+	if owner.fileName != "" {
+		s.obsoleteFiles = append(s.obsoleteFiles, owner.fileName)
+		wakeup.Send(s.reclaimDue)
+	}
+	owner.locations, owner.fileName = nil, ""
+}
+
+// IsDurable reports whether the segment and the directory entry of its file have been fsynced.
 func (s *Store) IsDurable(target *segment.Segment) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.files[target.Digest] != nil && s.pending[target.Digest] == nil
+	found := s.members[target.Digest]
+	return found != nil && found.isDurable
 }
 
-// SaveState replaces the state with the JSON encoding of value, which must be encodable.
+// SaveState replaces the state with the JSON encoding of value, which must be encodable and is not modified afterwards.
 func (s *Store) SaveState(value any) {
-	encoded, err := EncodeChecksummed(value)
-	if err != nil {
-		panic(fmt.Sprintf("diskstore: encode state of type %T: %v", value, err))
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.state, s.pendingState = &encoded, &encoded
+	s.state = value
 	s.stateVersion++
 	s.wakeWriter()
 }
 
 // WaitForSegment waits until target is durable, for at most timeout. It does not wait for a device that
-// is failing, that has completed no batch for timeout already, or whose last batch had a file that took longer than timeout.
+// is failing, that has completed no batch for timeout already, or whose last batch had a segment that took longer than timeout.
 func (s *Store) WaitForSegment(target *segment.Segment, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	s.waitUntil(ctx, timeout, func() bool { return s.pending[target.Digest] == nil || s.writeLatency > timeout })
+	s.waitUntil(ctx, timeout, func() bool {
+		found := s.members[target.Digest]
+		return found == nil || found.isDurable || s.writeLatency > timeout
+	})
 }
 
 // Flush waits until the present segments are durable, however long a working device needs. It does not wait
 // for a device that is failing, or that completes no batch within stallTimeout.
 func (s *Store) Flush(ctx context.Context, stallTimeout time.Duration) {
 	s.mu.Lock()
-	pending := slices.Collect(maps.Values(s.pending))
+	pending := slices.Clone(s.loaded)
+	for _, queue := range s.queues {
+		pending = append(pending, queue...)
+	}
 	s.mu.Unlock()
 	for {
 		changed := s.changed.Changed()
 		s.mu.Lock()
-		pending = slices.DeleteFunc(pending, func(member *file) bool { return s.pending[member.segment.Digest] != member })
+		pending = slices.DeleteFunc(pending, func(awaited *member) bool { return !awaited.isPending() })
 		isFinished := len(pending) == 0 || s.writeError != nil
 		s.mu.Unlock()
 		if isFinished {
@@ -262,7 +303,7 @@ func (s *Store) Err() error {
 	return s.writeError
 }
 
-// CountDamaged returns the number of files that LoadSegments could not verify.
+// CountDamaged returns the number of records and files that LoadSegments could not verify.
 func (s *Store) CountDamaged() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -274,11 +315,5 @@ func (s *Store) wakeWriter() {
 	if s.busySince.IsZero() {
 		s.busySince = time.Now()
 	}
-	wakeup.Send(s.wake)
-}
-
-// formatFileName shortens the names so that the result fits the 255 bytes of common file systems. The
-// digest makes it unique.
-func formatFileName(record *segment.Segment) string {
-	return fmt.Sprintf("%.64s.%.64s.%d.%.32s%s", record.Stream, record.Rendition, record.MSN, record.Digest, segmentSuffix)
+	wakeup.Send(s.writeDue)
 }

@@ -2,6 +2,7 @@ package diskstore
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/segrelay/segrelay/internal/appendlog"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -56,6 +58,21 @@ func putDurably(t *testing.T, store *Store, added *segment.Segment) {
 	waitUntil(t, "the segment is durable", func() bool { return store.IsDurable(added) })
 }
 
+// writeSegmentFile stores added as releases up to cf66230 did, and returns its path.
+func writeSegmentFile(t *testing.T, directory string, added *segment.Segment) string {
+	t.Helper()
+	path := filepath.Join(directory, formatDirectory, formatFileName(added))
+	if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, added.Frame(), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func listFiles(directory, suffix string) []string {
+	paths, _ := filepath.Glob(filepath.Join(directory, formatDirectory, "*"+suffix))
+	return paths
+}
+
 func TestReopenLoadsIntactSegmentsAndState(t *testing.T) {
 	directory := t.TempDir()
 	store, _ := openStore(t, directory, nil)
@@ -65,37 +82,95 @@ func TestReopenLoadsIntactSegmentsAndState(t *testing.T) {
 	store.Remove(sealSegment(t, 0))
 	store.SaveState("state")
 	store.Close()
-	getPath := func(msn uint64) string {
-		return filepath.Join(directory, formatDirectory, formatFileName(sealSegment(t, msn)))
-	}
-	if err := errors.Join(os.Truncate(getPath(1), 50), os.Rename(getPath(2), getPath(9))); err != nil {
+	path := listFiles(directory, appendlog.FileSuffix)[0]
+	content, err := os.ReadFile(path)
+	content[appendlog.BlockSize+100] ^= 1
+	if err := errors.Join(err, os.WriteFile(path, content[:len(content)-1], 0o600)); err != nil {
 		t.Fatal(err)
 	}
 
-	store, actual := openStore(t, directory, nil)
-	if expected := []uint64{3, 4}; !slices.Equal(actual, expected) || store.CountDamaged() != 2 {
-		t.Errorf("loaded %v and found %d damaged files, expected %v and 2", actual, store.CountDamaged(), expected)
+	for _, damagedCount := range []int{2, 0} { // The first start erases the damage.
+		store, actual := openStore(t, directory, nil)
+		if expected := []uint64{2, 3}; !slices.Equal(actual, expected) || store.CountDamaged() != damagedCount {
+			t.Errorf("loaded %v and found %d damaged records, expected %v and %d", actual, store.CountDamaged(), expected, damagedCount)
+		}
+		if state := ""; !store.LoadState(&state) || state != "state" {
+			t.Errorf("loaded state %q", state)
+		}
+		store.Close()
 	}
-	if state := ""; !store.LoadState(&state) || state != "state" {
-		t.Errorf("loaded state %q", state)
+}
+
+func TestSegmentFilesMoveIntoTheLog(t *testing.T) {
+	directory := t.TempDir()
+	var paths []string
+	for msn := range uint64(5) {
+		paths = append(paths, writeSegmentFile(t, directory, sealSegment(t, msn)))
 	}
-	store.Close()
-	if paths, _ := filepath.Glob(filepath.Join(directory, formatDirectory, "*"+segmentSuffix)); len(paths) != 2 {
-		t.Errorf("expected the damaged files to be deleted, found %v", paths)
+	otherPath := filepath.Join(directory, formatDirectory, formatFileName(sealSegment(t, 9)))
+	if err := errors.Join(os.Rename(paths[0], paths[0]+temporarySuffix), os.Truncate(paths[1], 50), os.Rename(paths[2], otherPath)); err != nil {
+		t.Fatal(err)
 	}
+	for _, damagedCount := range []int{2, 0} {
+		store, actual := openStore(t, directory, nil)
+		if expected := []uint64{3, 4}; !slices.Equal(actual, expected) || store.CountDamaged() != damagedCount {
+			t.Errorf("loaded %v and found %d damaged files, expected %v and %d", actual, store.CountDamaged(), expected, damagedCount)
+		}
+		store.Flush(t.Context(), testTimeout)
+		store.Close()
+		if actual := listFiles(directory, ""); len(actual) != 1 || !strings.HasSuffix(actual[0], appendlog.FileSuffix) {
+			t.Errorf("expected only a log file, found %v", actual)
+		}
+	}
+}
+
+func TestSegmentFileStaysWhileTheLogCannotBeWritten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory := t.TempDir()
+		writeSegmentFile(t, directory, sealSegment(t, 1))
+		store, _ := openStore(t, directory, func(*os.File) error { return unix.ENOSPC })
+		time.Sleep(5 * time.Second)
+		store.Close()
+		if _, actual := openStore(t, directory, nil); len(actual) != 1 {
+			t.Errorf("loaded %v, expected one segment", actual)
+		}
+	})
+}
+
+func TestTruncatedLogFileIsWrittenAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory := t.TempDir()
+		store, _ := openStore(t, directory, nil)
+		putDurably(t, store, sealSegment(t, 1))
+		putDurably(t, store, sealSegment(t, 2))
+		if err := os.Truncate(listFiles(directory, appendlog.FileSuffix)[0], appendlog.BlockSize); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(2 * auditInterval)
+		store.Close()
+		if _, actual := openStore(t, directory, nil); !slices.Equal(actual, []uint64{1, 2}) || len(listFiles(directory, "")) != 1 {
+			t.Errorf("loaded %v from %v, expected both segments from one file", actual, listFiles(directory, ""))
+		}
+	})
 }
 
 func TestFileThatCannotBeOpenedIsNotDeleted(t *testing.T) {
 	directory := t.TempDir()
-	// A link to itself fails to open for root too.
-	path := filepath.Join(directory, formatDirectory, formatFileName(sealSegment(t, 1)))
-	if err := errors.Join(os.Mkdir(filepath.Dir(path), 0o700), os.Symlink(path, path)); err != nil {
-		t.Fatal(err)
+	paths := []string{formatFileName(sealSegment(t, 1)), "0000000000000001" + appendlog.FileSuffix}
+	for index, name := range paths {
+		// A link to itself fails to open for root too.
+		paths[index] = filepath.Join(directory, formatDirectory, name)
+		if err := errors.Join(os.MkdirAll(filepath.Dir(paths[index]), 0o700), os.Symlink(paths[index], paths[index])); err != nil {
+			t.Fatal(err)
+		}
 	}
 	store, _ := openStore(t, directory, nil)
+	putDurably(t, store, sealSegment(t, 2))
 	store.Close()
-	if _, err := os.Lstat(path); err != nil {
-		t.Fatalf("expected the file to stay: %v", err)
+	for _, path := range paths {
+		if _, err := os.Lstat(path); err != nil {
+			t.Errorf("expected the file to stay: %v", err)
+		}
 	}
 }
 
@@ -135,8 +210,9 @@ func TestSegmentIsDurableOnlyAfterFileAndDirectoryAreSynced(t *testing.T) {
 		opened.Store(store)
 		putDurably(t, store, added)
 		store.Close()
-		expected := []string{directory, filepath.Dir(directory), filepath.Dir(filepath.Dir(directory)), filepath.Join(formatPath, formatFileName(added)), formatPath}
-		if !slices.Equal(syncedPaths, expected) {
+		expected := []string{directory, filepath.Dir(directory), filepath.Dir(filepath.Dir(directory)), formatPath}
+		expected = append(expected, listFiles(directory, appendlog.FileSuffix)...)
+		if !slices.Equal(slices.Sorted(slices.Values(syncedPaths)), slices.Sorted(slices.Values(expected))) {
 			t.Errorf("synced %q, expected %q", syncedPaths, expected)
 		}
 	}
@@ -158,51 +234,41 @@ func putBacklog(t *testing.T, directory string, count uint64, syncFile func(*os.
 	return store, backlog
 }
 
-func TestBacklogIsWrittenInOrder(t *testing.T) {
-	const count, failingMSN = 20, 3
-	directory := t.TempDir()
-	var names []string
-	for msn := range uint64(count) {
-		names = append(names, formatFileName(sealSegment(t, msn)))
-	}
-	var mu sync.Mutex
-	isSynced, hasFailed := map[string]bool{}, false
-	store, backlog := putBacklog(t, directory, count, func(file *os.File) error {
-		mu.Lock()
-		defer mu.Unlock()
-		for index, name := range names[1:] {
-			if _, err := os.Stat(filepath.Join(directory, formatDirectory, name)); err == nil && !isSynced[names[index]] {
-				t.Errorf("MSN %d has its name before its predecessor is fsynced", index+1)
-			}
-		}
-		name := strings.TrimSuffix(filepath.Base(file.Name()), temporarySuffix)
-		if name == names[failingMSN] && !hasFailed {
-			hasFailed = true
-			return unix.EIO
-		}
-		isSynced[name] = true
-		return nil
-	})
-	putDurably(t, store, backlog[count-1])
-	store.Close()
-	if _, actual := openStore(t, directory, nil); len(actual) != count {
-		t.Errorf("loaded %v, expected %d segments", actual, count)
-	}
-}
-
-// A round of fsyncs takes about as long for one file as for eight, so the rounds decide how fast a slow disk catches up.
-func TestBacklogSharesItsRoundsOfFsyncs(t *testing.T) {
-	var roundCount atomic.Int64
-	store, backlog := putBacklog(t, t.TempDir(), 16, func(file *os.File) error {
-		if filepath.Base(file.Name()) == formatDirectory {
-			roundCount.Add(1)
+// The number of fsyncs decides how fast a slow disk catches up.
+func TestBacklogSharesItsFsyncs(t *testing.T) {
+	var syncCount atomic.Int64
+	store, backlog := putBacklog(t, t.TempDir(), 61, func(file *os.File) error {
+		if strings.HasSuffix(file.Name(), appendlog.FileSuffix) {
+			syncCount.Add(1)
 		}
 		return nil
 	})
 	store.Flush(t.Context(), testTimeout)
-	if actual := roundCount.Load(); actual != 2 || !store.IsDurable(backlog[15]) {
-		t.Errorf("expected 16 durable segments after 2 rounds, got %d rounds", actual)
+	if actual := syncCount.Load(); actual != 2 || !store.IsDurable(backlog[60]) {
+		t.Errorf("expected 61 durable segments after 2 fsyncs, got %d fsyncs", actual)
 	}
+}
+
+func TestBacklogOfOtherStreamsDelaysASegmentByOneBatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const syncDuration = 10 * time.Millisecond
+		store, _ := openStore(t, t.TempDir(), func(*os.File) error { time.Sleep(syncDuration); return nil })
+		putDurably(t, store, sealSegment(t, 1))
+		body := make([]byte, maxBatchBytes/16)
+		for index := range 128 {
+			sealed, err := segment.Seal(segment.Record{Stream: fmt.Sprint(index % 32), Rendition: "a", MSN: uint64(index), Kind: segment.KindMedia}, body)
+			if err != nil {
+				t.Fatal(err)
+			}
+			store.Put(sealed)
+		}
+		synctest.Wait()
+		startedAt := time.Now()
+		// The batch in progress and its own take at most two fsyncs each.
+		if putDurably(t, store, sealSegment(t, 2)); time.Since(startedAt) > 4*syncDuration+time.Millisecond {
+			t.Errorf("the segment took %v, with fsyncs of %v", time.Since(startedAt), syncDuration)
+		}
+	})
 }
 
 func TestFlushWaitsForASlowDeviceButNotForAHungOne(t *testing.T) {
@@ -253,7 +319,7 @@ func TestHungDeviceBlocksNobodyAndQueuesNothing(t *testing.T) {
 	}
 	store.mu.Lock()
 	defer store.mu.Unlock()
-	if pendingCount := len(store.files) + len(store.pending) + len(store.removals); pendingCount > 1 {
+	if pendingCount := len(store.members) + len(store.queues) + len(store.obsoleteFiles); pendingCount > 1 {
 		t.Errorf("%d operations are pending, expected at most 1", pendingCount)
 	}
 }
@@ -263,10 +329,10 @@ func TestSlowDeviceDelaysOnlyTheFirstSegment(t *testing.T) {
 		const timeout = 200 * time.Millisecond
 		var syncDuration atomic.Int64
 		store, _ := openStore(t, t.TempDir(), func(*os.File) error { time.Sleep(time.Duration(syncDuration.Load())); return nil })
-		// A batch has two fsyncs, and the first one three more.
+		// A batch has one fsync, and the first one three more.
 		for msn, step := range []struct{ syncDuration, expectedWait time.Duration }{
-			{time.Millisecond, 5 * time.Millisecond}, {150 * time.Millisecond, timeout}, {150 * time.Millisecond, 0},
-			{time.Millisecond, 0}, {time.Millisecond, 2 * time.Millisecond},
+			{time.Millisecond, 4 * time.Millisecond}, {300 * time.Millisecond, timeout}, {300 * time.Millisecond, 0},
+			{time.Millisecond, 0}, {time.Millisecond, time.Millisecond},
 		} {
 			syncDuration.Store(int64(step.syncDuration))
 			added, startedAt := sealSegment(t, uint64(msn)), time.Now()

@@ -1,11 +1,10 @@
 package diskstore
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
-	"io"
+	"fmt"
 	"io/fs"
 	"maps"
 	"os"
@@ -13,53 +12,54 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/appendlog"
+	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/wakeup"
 )
 
 const (
-	// maxBatchSize bounds the files that are written in parallel and share one fsync of the directory.
-	maxBatchSize = 64
-	// maxNewFilesPerRendition keeps one rendition's backlog from filling a batch.
-	maxNewFilesPerRendition = 8
-	retryDelay              = 250 * time.Millisecond
+	// maxBatchBytes bounds the time for which a backlog delays a new segment.
+	maxBatchBytes = 8 << 20
+	retryDelay    = 250 * time.Millisecond
 	// auditInterval is the period at which files that were deleted or truncated by someone else are noticed.
 	auditInterval = time.Second
-	// maxAuditedFiles bounds the time by which one audit delays writes. A larger set takes several intervals.
-	maxAuditedFiles = 1024
+	// reclaimDelay lets adjacent removals share a system call, after the commit of the segments that caused them.
+	reclaimDelay = 200 * time.Millisecond
 )
 
 // batch is one pass of the writer.
 type batch struct {
-	removals     []string
-	files        []batchFile // in MSN order
-	state        *[]byte
+	members []*member
+	// records holds the frames of members, unless isLoadedSync is true.
+	records []appendlog.Record
+	// isLoadedSync is true if members are in the log already.
+	isLoadedSync bool
+	// state is nil if it is durable.
+	state        any
 	stateVersion uint64
 }
 
-// batchFile is a copy of a member, so that the writer needs no lock.
-type batchFile struct {
-	file
-	// isDeferred is true if the batch writes an earlier segment of the rendition. The file then gets its name
-	// only after that one is fsynced, so that a power cut cannot keep a segment and lose its predecessor.
-	isDeferred bool
+// batchResult is what the disk has done with a batch.
+type batchResult struct {
+	// locations belongs to a prefix of batch.records.
+	locations            []appendlog.Location
+	logError, stateError error
 }
 
-func (f batchFile) getRendition() [2]string { return [2]string{f.segment.Stream, f.segment.Rendition} }
-
 func (s *Store) runWriter(ctx context.Context) {
-	defer close(s.stopped)
 	audit := time.NewTicker(auditInterval)
 	defer audit.Stop()
 	for {
 		select {
 		case <-ctx.Done():
-			_ = s.writeBatch(s.takeBatch()) // writeBatch logs its error.
+			_ = s.writeNextBatch() // It logs its error.
 			return
-		case <-s.wake:
+		case <-s.writeDue:
 		case <-audit.C:
-			for s.auditFiles() { // One loss suggests more.
-			}
+			s.auditFiles()
 		}
-		if s.writeBatch(s.takeBatch()) != nil {
+		if s.writeNextBatch() != nil {
 			select {
 			case <-ctx.Done():
 			case <-time.After(retryDelay):
@@ -68,112 +68,108 @@ func (s *Store) runWriter(ctx context.Context) {
 	}
 }
 
-// takeBatch returns the pending removals and state, and the oldest files that are not durable.
+// runReclaimer frees the space of removed segments. No write waits for it.
+func (s *Store) runReclaimer(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.reclaimDue:
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(reclaimDelay):
+			s.reclaim()
+		}
+	}
+}
+
+func (s *Store) reclaim() {
+	s.deleteObsoleteFiles()
+	s.log.Reclaim()
+}
+
+func (s *Store) writeNextBatch() error {
+	next := s.takeBatch()
+	return s.finishBatch(next, s.writeBatch(next))
+}
+
+// takeBatch returns the state if it is pending, and the oldest members that are not durable. It takes one from each
+// rendition in turn, those with the shortest queues first, so that no backlog delays a rendition that keeps up.
 func (s *Store) takeBatch() batch {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	next := batch{state: s.pendingState, stateVersion: s.stateVersion}
+	next := batch{stateVersion: s.stateVersion}
+	if s.durableStateVersion < s.stateVersion {
+		next.state = s.state
+	}
 	if !s.isLoaded {
 		return next
 	}
-	for name := range s.removals {
-		next.removals = append(next.removals, name)
+	if s.needsLoadedSync {
+		next.members, next.isLoadedSync = s.loaded, true
+		return next
 	}
-	clear(s.removals)
-	pending := slices.SortedFunc(maps.Values(s.pending), func(a, b *file) int { return cmp.Compare(a.segment.MSN, b.segment.MSN) })
-	newFileCounts := map[[2]string]int{}
-	for _, member := range pending {
-		taken := batchFile{file: *member}
-		newFileCount := newFileCounts[taken.getRendition()]
-		if len(next.files) == maxBatchSize || newFileCount == maxNewFilesPerRendition {
-			continue
+	queues := slices.SortedFunc(maps.Values(s.queues), func(a, b []*member) int { return cmp.Compare(len(a), len(b)) })
+	var byteCount int64
+	for index := 0; len(queues) > 0; index++ {
+		for _, queue := range queues {
+			if byteCount >= maxBatchBytes {
+				return next
+			}
+			taken := queue[index]
+			// A power cut must not keep a segment and lose its predecessor.
+			next.records = append(next.records, appendlog.Record{Payload: taken.segment.Frame(), IsDependent: index > 0})
+			next.members, byteCount = append(next.members, taken), byteCount+max(taken.segment.FrameSize(), appendlog.BlockSize)
 		}
-		if !member.isWritten {
-			taken.isDeferred = newFileCount > 0
-			newFileCounts[taken.getRendition()]++
-		}
-		member.mayExist, next.files = true, append(next.files, taken)
+		queues = slices.DeleteFunc(queues, func(queue []*member) bool { return len(queue) == index+1 })
 	}
 	return next
 }
 
-// writeBatch deletes first, because that frees space on a full device.
-func (s *Store) writeBatch(next batch) error {
-	for _, name := range next.removals {
-		if err := os.Remove(filepath.Join(s.directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			s.options.Logger.Warn("cannot delete a segment file", "error", err)
-		}
-	}
-	fileErrors := make([]error, len(next.files))
-	var stateError, directoryError error
-	if len(next.files) > 0 || next.state != nil {
+func (s *Store) writeBatch(next batch) (result batchResult) {
+	var directoryError error
+	if len(next.members) > 0 || next.state != nil {
 		directoryError = s.createDirectory()
-		var group sync.WaitGroup
-		for index, member := range next.files {
-			group.Go(func() { fileErrors[index] = s.writeSegment(member) })
-		}
-		if next.state != nil {
-			stateError = s.writeState(*next.state)
-		}
-		group.Wait()
-		s.renameDeferred(next.files, fileErrors)
-		directoryError = cmp.Or(directoryError, s.syncPath(s.directory))
 	}
-	for index := range fileErrors {
-		fileErrors[index] = cmp.Or(fileErrors[index], directoryError)
+	var group sync.WaitGroup
+	if next.state != nil {
+		group.Go(func() { result.stateError = cmp.Or(directoryError, s.writeState(next.state)) })
 	}
-	return s.finishBatch(next, fileErrors, cmp.Or(stateError, directoryError))
+	switch {
+	case next.isLoadedSync:
+		result.logError = cmp.Or(directoryError, s.log.SyncLoaded())
+	case directoryError != nil:
+		result.logError = directoryError
+	case len(next.records) > 0:
+		result.locations, result.logError = s.log.Commit(next.records)
+	}
+	group.Wait()
+	return result
 }
 
-// renameDeferred gives the deferred files their names in MSN order, which a journaling file system preserves.
-// A file whose predecessor has an element in fileErrors is deleted and gets that error.
-func (s *Store) renameDeferred(files []batchFile, fileErrors []error) {
-	renditionErrors := map[[2]string]error{}
-	for index, member := range files {
-		if path := filepath.Join(s.directory, member.name); member.isDeferred {
-			if fileErrors[index] = cmp.Or(renditionErrors[member.getRendition()], fileErrors[index]); fileErrors[index] == nil {
-				fileErrors[index] = os.Rename(path+temporarySuffix, path)
-			}
-			if fileErrors[index] != nil {
-				os.Remove(path + temporarySuffix)
-			}
-		}
-		renditionErrors[member.getRendition()] = cmp.Or(renditionErrors[member.getRendition()], fileErrors[index])
-	}
-}
-
-// finishBatch records the results of a batch, reports them, and returns the first error.
-func (s *Store) finishBatch(written batch, fileErrors []error, stateError error) error {
-	err := cmp.Or(cmp.Or(fileErrors...), stateError)
+// finishBatch records the result of a batch, reports it, and returns its first error.
+func (s *Store) finishBatch(written batch, result batchResult) error {
+	err := cmp.Or(result.logError, result.stateError)
 	s.mu.Lock()
-	if len(written.files) > 0 {
-		s.writeLatency = time.Since(slices.MinFunc(written.files, func(a, b batchFile) int { return a.queuedAt.Compare(b.queuedAt) }).queuedAt)
+	var durable []*segment.Segment
+	if written.isLoadedSync {
+		durable = s.finishLoadedSync(result.logError)
+	} else {
+		durable = s.finishCommit(written.members, result.locations)
 	}
-	for index, result := range written.files {
-		if member := s.files[result.segment.Digest]; member != nil {
-			if member.isWritten = fileErrors[index] == nil; member.isWritten {
-				delete(s.pending, result.segment.Digest)
-			}
-		}
-	}
-	if stateError == nil {
+	if result.stateError == nil {
 		s.durableStateVersion = written.stateVersion
-		if s.pendingState == written.state {
-			s.pendingState = nil
-		}
 	}
 	previousError := s.writeError
 	s.writeError, s.busySince = err, time.Time{}
-	if s.pendingState != nil || s.isLoaded && len(s.pending) > 0 {
+	if s.durableStateVersion < s.stateVersion || s.needsLoadedSync || s.isLoaded && len(s.queues) > 0 {
 		s.wakeWriter()
 	}
 	s.mu.Unlock()
 
-	s.changed.Notify()
-	for index, result := range written.files {
-		if fileErrors[index] == nil {
-			s.options.OnChange(result.segment)
-		}
+	if s.changed.Notify(); len(durable) > 0 {
+		s.options.OnChange(durable)
 	}
 	if err != nil && previousError == nil {
 		s.options.Logger.Error("disk writes are failing; segments stay in memory and are not saved", "error", err)
@@ -181,6 +177,40 @@ func (s *Store) finishBatch(written batch, fileErrors []error, stateError error)
 		s.options.Logger.Info("disk writes succeed again", "directory", s.directory)
 	}
 	return err
+}
+
+// finishLoadedSync returns the segments that have become durable. The caller holds s.mu.
+func (s *Store) finishLoadedSync(syncError error) (durable []*segment.Segment) {
+	for _, loaded := range s.loaded {
+		switch {
+		case loaded.isRemoved:
+		case syncError != nil || len(loaded.locations) > 1 || loaded.fileName != "" || loaded.locations[0].IsLost():
+			s.enqueue(loaded) // Its copies stay until the new one is durable.
+		default:
+			loaded.isDurable, durable = true, append(durable, loaded.segment)
+		}
+	}
+	s.loaded, s.needsLoadedSync = nil, false
+	wakeup.Send(s.reclaimDue) // The log has released what was damaged.
+	return durable
+}
+
+// finishCommit returns the segments that have become durable. locations belongs to a prefix of members. The caller holds s.mu.
+func (s *Store) finishCommit(members []*member, locations []appendlog.Location) (durable []*segment.Segment) {
+	if len(members) > 0 {
+		s.writeLatency = time.Since(slices.MinFunc(members, func(a, b *member) int { return a.queuedAt.Compare(b.queuedAt) }).queuedAt)
+	}
+	for index, location := range locations {
+		written := members[index]
+		s.releaseCopies(written)
+		if written.locations = []appendlog.Location{location}; written.isRemoved {
+			s.releaseCopies(written)
+			continue
+		}
+		s.dequeue(written)
+		written.isDurable, durable = true, append(durable, written.segment)
+	}
+	return durable
 }
 
 // createDirectory creates the format's directory if it is absent, and makes its path durable.
@@ -203,39 +233,28 @@ func (s *Store) createDirectory() error {
 	return nil
 }
 
-func (s *Store) writeSegment(member batchFile) error {
-	path := filepath.Join(s.directory, member.name)
-	if member.isWritten {
-		return s.syncPath(path)
+// writeState replaces the state file atomically.
+func (s *Store) writeState(value any) error {
+	encoded, err := EncodeChecksummed(value)
+	if err != nil {
+		panic(fmt.Sprintf("diskstore: encode state of type %T: %v", value, err))
 	}
-	if member.isDeferred {
-		path += temporarySuffix
-	}
-	return s.writeFile(path, member.segment)
-}
-
-func (s *Store) writeState(encoded []byte) error {
 	path := filepath.Join(s.directory, stateFileName)
-	if err := s.writeFile(path+temporarySuffix, bytes.NewReader(encoded)); err != nil {
-		return err
-	}
-	return os.Rename(path+temporarySuffix, path)
-}
-
-// writeFile deletes the file after an error. A failed fsync may have discarded the dirty pages, so a
-// retry must write them again.
-func (s *Store) writeFile(path string, content io.WriterTo) error {
-	created, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	created, err := os.OpenFile(path+temporarySuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
-	if _, err = content.WriteTo(created); err == nil {
+	if _, err = created.Write(encoded); err == nil {
 		err = s.options.SyncFile(created)
 	}
-	if err = cmp.Or(err, created.Close()); err != nil {
-		os.Remove(path)
+	if err = cmp.Or(err, created.Close()); err == nil {
+		err = os.Rename(path+temporarySuffix, path)
 	}
-	return err
+	if err != nil {
+		os.Remove(path + temporarySuffix)
+		return err
+	}
+	return s.syncPath(s.directory)
 }
 
 func (s *Store) syncPath(path string) error {
@@ -247,41 +266,29 @@ func (s *Store) syncPath(path string) error {
 	return s.options.SyncFile(opened)
 }
 
-// auditFiles schedules a new write of each durable file that is missing or has the wrong size, so that
+// auditFiles schedules a new write of the segments in each log file that is missing or has the wrong size, so that
 // IsDurable stays true to the disk when a volume is emptied or replaced under a running process.
-// It reports whether it found one.
-func (s *Store) auditFiles() bool {
+func (s *Store) auditFiles() {
 	s.mu.Lock()
-	if len(s.auditQueue) == 0 {
-		s.auditQueue = slices.Collect(maps.Keys(s.files))
+	isLoaded := s.isLoaded
+	s.mu.Unlock()
+	if !isLoaded || !s.log.Audit() {
+		return
 	}
-	var durable []*file
-	for ; len(s.auditQueue) > 0 && len(durable) < maxAuditedFiles; s.auditQueue = s.auditQueue[1:] {
-		if member := s.files[s.auditQueue[0]]; member != nil && s.pending[s.auditQueue[0]] == nil {
-			durable = append(durable, member)
+	var lost []*segment.Segment
+	s.mu.Lock()
+	for _, audited := range s.members {
+		if audited.isDurable && audited.locations[0].IsLost() {
+			s.enqueue(audited)
+			lost = append(lost, audited.segment)
 		}
 	}
+	if len(lost) > 0 && s.state != nil {
+		s.stateVersion++
+	}
 	s.mu.Unlock()
-	lost := slices.DeleteFunc(durable, func(member *file) bool {
-		info, err := os.Stat(filepath.Join(s.directory, member.name))
-		return err == nil && info.Size() == member.segment.FrameSize()
-	})
-	if len(lost) == 0 {
-		return false
+	if len(lost) > 0 {
+		s.options.Logger.Error("stored segments are missing or truncated; writing them again", "directory", s.directory, "segment_count", len(lost))
+		s.options.OnChange(lost)
 	}
-	s.options.Logger.Error("stored segments are missing or truncated; writing them again", "directory", s.directory, "file_count", len(lost))
-	s.mu.Lock()
-	for _, member := range lost {
-		if s.files[member.segment.Digest] == member {
-			member.isWritten = false
-			s.addFile(member)
-		}
-	}
-	s.pendingState = s.state
-	s.wakeWriter()
-	s.mu.Unlock()
-	for _, member := range lost {
-		s.options.OnChange(member.segment)
-	}
-	return true
 }

@@ -116,8 +116,12 @@ func Open(options Options) (*Origin, error) {
 	var err error
 	o.disk, err = diskstore.Open(diskstore.Options{
 		Directory: options.Directory, Logger: options.Logger, SyncFile: options.SyncFile,
-		OnChange: func(changed *segment.Segment) {
-			o.update(func(_ time.Time) { o.replica.MarkSegmentChanged(changed) })
+		OnChange: func(segments []*segment.Segment) {
+			o.update(func(time.Time) {
+				for _, changed := range segments {
+					o.replica.MarkSegmentChanged(changed)
+				}
+			})
 		},
 	})
 	if err != nil {

@@ -7,7 +7,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/segrelay/segrelay/internal/diskstore/diskstoretest"
 	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
@@ -57,18 +59,18 @@ func TestRecoveredOriginHoldsEverythingWhenItsPeerIsDestroyed(t *testing.T) {
 		},
 		"damaged disk": func(b *broadcast) {
 			b.origin1.Kill()
-			for index, path := range listFiles(b.t, b.origin1, "*") {
+			paths, err := filepath.Glob(filepath.Join(getStoreDirectory(b.origin1), "v1", "*"))
+			testutil.Must(b.t, err)
+			for _, path := range paths {
 				content, err := os.ReadFile(path)
 				testutil.Must(b.t, err)
-				switch {
-				case index%4 == 0 || strings.HasSuffix(path, ".json"):
-					content = content[:len(content)/2]
-				case index%4 == 1:
-					content = nil
-				case index%4 == 2 && len(content) > 0:
-					content[len(content)-1] ^= 1
+				// One quarter is zeroed, one has flipped bits, one is intact, and one is cut off.
+				quarter := len(content) / 4
+				clear(content[:quarter])
+				for offset := quarter; offset < 2*quarter; offset += 1000 {
+					content[offset] ^= 1
 				}
-				testutil.Must(b.t, os.WriteFile(path, content, 0o600))
+				testutil.Must(b.t, os.WriteFile(path, content[:3*quarter], 0o600))
 			}
 		},
 	} {
@@ -147,11 +149,12 @@ func TestDiskEmptiedUnderRunningOriginIsWrittenAgain(t *testing.T) {
 	b := startBroadcast(t, 0)
 	b.stopPublisher()
 	cluster.WaitForMetric(t, waitTimeout, b.origin1, "segrelay_origin_unsaved_segments", isZero)
-	expected := len(listFiles(t, b.origin1, "*.segment"))
-	testutil.Must(t, os.Rename(filepath.Join(b.origin1.DataDirectory, "origin"), filepath.Join(t.TempDir(), "removed")))
+	expected, err := diskstoretest.ListSegments(t, getStoreDirectory(b.origin1))
+	testutil.Must(t, err)
+	testutil.Must(t, os.Rename(getStoreDirectory(b.origin1), filepath.Join(t.TempDir(), "removed")))
 	testutil.WaitUntil(t, waitTimeout, func() error {
-		if actual := len(listFiles(t, b.origin1, "*.segment")); actual < expected {
-			return fmt.Errorf("%d segment files, expected %d", actual, expected)
+		if actual, err := diskstoretest.ListSegments(t, getStoreDirectory(b.origin1)); err != nil || len(actual) < len(expected) {
+			return fmt.Errorf("%d stored segments, expected %d; error: %v", len(actual), len(expected), err)
 		}
 		return nil
 	})
@@ -167,7 +170,9 @@ func TestVerifyDetectsLostSegment(t *testing.T) {
 	b.origin1.Kill()
 	b.origin2.Kill()
 	expected := fmt.Sprintf("%s MSN %d: GET", name, lostMSN)
-	testutil.Must(t, os.Remove(listFiles(t, b.origin1, fmt.Sprintf("*.%s.%d.*", name, lostMSN))[0]))
+	diskstoretest.RemoveSegments(t, getStoreDirectory(b.origin1), func(stored *segment.Segment) bool {
+		return stored.Rendition == name && stored.MSN == lostMSN
+	})
 	cluster.Restart(t, b.origin1.Process)
 	// The status is not 404, because the stopped peer may hold the segment.
 	if _, err := b.recording.Verify(t.Context(), b.origin1.URL); err == nil || !strings.Contains(err.Error(), expected) || !strings.Contains(err.Error(), "status 503") {
@@ -188,8 +193,6 @@ func (b *broadcast) requireUnsavedProgress() {
 	cluster.WaitForMetric(b.t, waitTimeout, b.origin1, "segrelay_origin_unsaved_segments", isPositive)
 }
 
-func listFiles(t *testing.T, origin *localcluster.Node, pattern string) []string {
-	paths, err := filepath.Glob(filepath.Join(origin.DataDirectory, "origin", "v1", pattern))
-	testutil.Must(t, err)
-	return paths
+func getStoreDirectory(origin *localcluster.Node) string {
+	return filepath.Join(origin.DataDirectory, "origin")
 }

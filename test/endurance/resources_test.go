@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/segrelay/segrelay/internal/config"
@@ -47,7 +48,7 @@ func recordResources(recorded history, name string, metrics localcluster.Metrics
 func sumFileSizes(directory string) (byteCount int64) {
 	_ = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
 		if err == nil {
-			byteCount += info.Size()
+			byteCount += info.Sys().(*syscall.Stat_t).Blocks * 512 // A log file has holes.
 		}
 		return nil
 	})

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,7 +12,6 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/provision"
 	"github.com/segrelay/segrelay/internal/status"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/cluster"
@@ -98,7 +95,8 @@ func TestUpgradeFromThePreviousReleaseStallsNobodyAndRefusesNoJoin(t *testing.T)
 	if previousBinary == "" {
 		t.Skip("SEGRELAY_PREVIOUS_BINARY is not set")
 	}
-	b := &upgrade{broadcast: broadcast{t: t, Cluster: createPreviousCluster(t, previousBinary, t.TempDir())}}
+	sizes := config.TierSizes{Origins: 2, Shields: 2, Regionals: 4, Edges: 4}
+	b := &upgrade{broadcast: broadcast{t: t, Cluster: cluster.CreateWithRelease(t, previousBinary, sizes, upgradeZones)}}
 	cluster.StartNodes(t, b.Cluster)
 	b.publisher, b.encoder = b.startEncoder()
 	waitForTree(t, b.ConfigPath, func(tree *status.Tree) bool { return len(tree.Streams) == 1 })
@@ -122,34 +120,4 @@ func TestUpgradeFromThePreviousReleaseStallsNobodyAndRefusesNoJoin(t *testing.T)
 		}
 		return nil
 	})
-}
-
-// createPreviousCluster lets binary write the files of two zones, each with a shield, two regionals and two edges.
-func createPreviousCluster(t *testing.T, binary, directory string) *localcluster.Cluster {
-	nodes := config.NewLocalNodes(config.TierSizes{Origins: 2, Shields: 2, Regionals: 4, Edges: 4}, 1)
-	basePort, releasePorts, err := localcluster.ReservePorts(3*len(nodes) + 1)
-	testutil.Must(t, err)
-	t.Cleanup(releasePorts)
-	inventory := "tier,host,zone,name,url,listen,peer_listen,peer_address,admin_listen\n"
-	for index, node := range nodes {
-		inventory += fmt.Sprintf("%s,127.0.0.1,%s,%s,http://127.0.0.1:%d,127.0.0.1:%[4]d,127.0.0.1:%d,127.0.0.1:%[5]d,127.0.0.1:%d\n",
-			node.Tier, upgradeZones[index%2], node.Name, basePort+3*index, basePort+3*index+1, basePort+3*index+2)
-	}
-	inventoryPath := filepath.Join(t.TempDir(), "inventory.csv")
-	testutil.Must(t, os.WriteFile(inventoryPath, []byte(inventory), 0o600))
-	if output, err := exec.Command(binary, "init", "--dir", directory, "--inventory", inventoryPath).CombinedOutput(); err != nil {
-		t.Fatalf("%s init: %v:\n%s", binary, err, output)
-	}
-	settings, err := config.Load(filepath.Join(directory, provision.ClusterFileName))
-	testutil.Must(t, err)
-	created := localcluster.Open(binary, directory, settings, basePort+3*len(nodes))
-	t.Cleanup(func() {
-		created.Close()
-		for _, process := range created.ListProcesses() {
-			if t.Failed() {
-				t.Logf("end of %s:\n%s", process.LogPath, process.ReadLogTail(10))
-			}
-		}
-	})
-	return created
 }

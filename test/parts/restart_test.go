@@ -1,15 +1,15 @@
 package parts
 
 import (
-	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/diskstore/diskstoretest"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/testutil"
 )
 
@@ -39,7 +39,7 @@ func TestRestartOfTheUpperTiersKeepsOneEntryPerMSN(t *testing.T) {
 				process.Kill()
 			}
 			if testCase.isPowerCut {
-				removeSegmentFiles(t, processes, interrupted.Open.MSN-1)
+				removeSegments(t, processes, interrupted.Open.MSN-1)
 			}
 			for _, process := range processes {
 				testutil.Must(t, process.Start())
@@ -87,20 +87,15 @@ func findEntry(entries []playlist.Entry, msn uint64) playlist.Entry {
 	return playlist.Entry{}
 }
 
-// removeSegmentFiles deletes the files of msn from the disks of processes, as a power cut before their fsync does.
-func removeSegmentFiles(t *testing.T, processes []*localcluster.Process, msn uint64) {
+// removeSegments erases the segments of msn from the disks of processes, as a power cut before their fsync does.
+func removeSegments(t *testing.T, processes []*localcluster.Process, msn uint64) {
 	removedCount := 0
 	for _, process := range processes {
-		for _, directory := range []string{"v1", "origin/v1"} {
-			paths, err := filepath.Glob(filepath.Join(process.DataDirectory, directory, fmt.Sprintf("*.%d.*.segment", msn)))
-			testutil.Must(t, err)
-			for _, path := range paths {
-				testutil.Must(t, os.Remove(path))
-				removedCount++
-			}
+		for _, directory := range []string{process.DataDirectory, filepath.Join(process.DataDirectory, "origin")} {
+			removedCount += len(diskstoretest.RemoveSegments(t, directory, func(stored *segment.Segment) bool { return stored.MSN == msn }))
 		}
 	}
 	if removedCount == 0 {
-		t.Logf("no file of MSN %d had been written", msn)
+		t.Logf("no segment of MSN %d had been written", msn)
 	}
 }

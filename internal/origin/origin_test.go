@@ -305,7 +305,7 @@ func TestTakeoverFencesTheWriter(t *testing.T) {
 	target := f.startOrigin("origin-1")
 	writer, standby := f.openClient(t.TempDir(), target), f.openClient(t.TempDir(), target)
 	grant := f.waitForGrant(writer)
-	changed := writer.Changed()
+	changed := writer.Changed("final")
 	testutil.Must(t, standby.Takeover(t.Context(), "final"))
 	select {
 	case <-changed:

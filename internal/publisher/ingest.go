@@ -20,8 +20,9 @@ import (
 const (
 	maxRequestCountPerStream = 256
 	// maxHeldBytes bounds the bodies in memory over all streams. Above it, only
-	// the streams that hold more than an equal share are refused.
-	maxHeldBytes = 2 << 30
+	// the streams that hold more than guaranteedHeldBytes are refused.
+	maxHeldBytes        = 2 << 30
+	guaranteedHeldBytes = 32 << 20
 	// readIdleTimeout bounds the silence within a body. ffmpeg opens the
 	// initialization section's request one segment duration before it writes it.
 	readIdleTimeout = 30 * time.Second
@@ -167,7 +168,7 @@ type bodyReader struct {
 }
 
 func (r *bodyReader) Read(buffer []byte) (int, error) {
-	if r.owner.publisher.heldBytes.Load() > maxHeldBytes && r.owner.heldBytes.Load() > maxHeldBytes/maxStreamCount*4 {
+	if r.owner.publisher.heldBytes.Load() > maxHeldBytes && r.owner.heldBytes.Load() > guaranteedHeldBytes {
 		return 0, &refusal{http.StatusTooManyRequests, reasonOverload, fmt.Errorf("the publisher holds more than its limit of %d bytes", maxHeldBytes)}
 	}
 	byteCount, err := r.body.Read(buffer)

@@ -21,11 +21,13 @@ import (
 	"github.com/segrelay/segrelay/internal/budget"
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/publisher/spool"
+	"github.com/segrelay/segrelay/internal/replication/replica"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
 const (
-	maxStreamCount = 256
+	// maxStreamCount lets one publisher fill the origins.
+	maxStreamCount = replica.MaxStreams
 	// idleTimeout is how long a stream stays in memory after its last request.
 	idleTimeout = 10 * time.Minute
 )
@@ -42,7 +44,7 @@ type replicator interface {
 	ReserveBytes(budget.Segment) error
 	CheckBytes(budget.Segment) error
 	CheckSize(stream string, size int64) error
-	Changed() <-chan struct{}
+	Changed(stream string) <-chan struct{}
 	Publish(*segment.Segment) error
 	PublishParts(parts []*segment.Part, isLast bool) error
 	IsSpooled(stream string, ingestedAt time.Time) bool

@@ -78,7 +78,7 @@ func (o *memoryOrigins) BeginPresence(string) func()              { return func(
 func (o *memoryOrigins) ObservePartSupply(string, time.Duration)               {}
 func (o *memoryOrigins) ObserveSupply(string, string, time.Duration, []string) {}
 
-func (o *memoryOrigins) Changed() <-chan struct{}               { return nil }
+func (o *memoryOrigins) Changed(string) <-chan struct{}         { return nil }
 func (o *memoryOrigins) Takeover(context.Context, string) error { return o.takeoverError }
 func (o *memoryOrigins) Status() map[string]spool.StreamStatus  { return nil }
 func (o *memoryOrigins) Origins() []spool.OriginStatus          { return nil }

@@ -134,7 +134,7 @@ func (s *stream) run() {
 	defer timer.Stop()
 	changedAt := time.Now()
 	for {
-		grantChanged := s.publisher.replicator.Changed()
+		grantChanged := s.publisher.replicator.Changed(s.name)
 		if s.sealAndPublish(); s.hasPanicked.Load() {
 			s.finishUploadPresence()
 			s.sealAndPublish()

@@ -5,14 +5,16 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/budget"
+	"github.com/segrelay/segrelay/internal/segment"
 )
 
 // ReserveBytes reserves the window of candidate's rendition, or returns an error that wraps budget.ErrExceeded or writer.ErrStreamLimit.
 // It judges by the origins' last reports, so that the encoder gets the refusal before the segment has an MSN.
 func (c *Client) ReserveBytes(candidate budget.Segment) error {
+	limitError := c.checkStreamLimit(candidate.Stream)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err := cmp.Or(c.checkStreamLimit(candidate.Stream), c.ledger.Check(candidate)); err != nil {
+	if err := cmp.Or(limitError, c.ledger.Check(candidate)); err != nil {
 		return err
 	}
 	c.ledger.Record(candidate)
@@ -22,24 +24,38 @@ func (c *Client) ReserveBytes(candidate budget.Segment) error {
 
 // CheckBytes returns the error that ReserveBytes would, and reserves nothing.
 func (c *Client) CheckBytes(candidate budget.Segment) error {
+	limitError := c.checkStreamLimit(candidate.Stream)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return cmp.Or(c.checkStreamLimit(candidate.Stream), c.ledger.Check(candidate))
+	return cmp.Or(limitError, c.ledger.Check(candidate))
 }
 
 // CheckSize returns an error if ReserveBytes would refuse a segment of size bytes in every rendition of the stream.
 func (c *Client) CheckSize(streamName string, size int64) error {
+	limitError := c.checkStreamLimit(streamName)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return cmp.Or(c.checkStreamLimit(streamName), c.ledger.CheckAnyRendition(streamName, size))
+	return cmp.Or(limitError, c.ledger.CheckAnyRendition(streamName, size))
 }
 
-// checkStreamLimit is writer.Writer.CheckStreamLimit. The caller holds c.mu.
-func (c *Client) checkStreamLimit(streamName string) error {
-	if checked := c.streams[streamName]; checked != nil {
-		return checked.writer.CheckStreamLimit(time.Now())
+// checkStreamLimit is writer.Writer.CheckStreamLimit.
+func (c *Client) checkStreamLimit(streamName string) (err error) {
+	c.visitStream(streamName, func(s *stream) { err = s.writer.CheckStreamLimit(time.Now()) })
+	return err
+}
+
+// applyOverrun applies the reservations with which origin has answered an upload that exceeded its budget.
+func (c *Client) applyOverrun(origin *originLink, uploaded *segment.Segment, reservations map[string]int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	origin.reservations = reservations
+	c.refreshLedger()
+	if c.ledger.ExceedsReported(uploaded.Stream) {
+		c.options.Logger.Warn("a segment exceeded window.max_bytes and was published; the next one of its size will be refused",
+			"origin", origin.Name, "stream", uploaded.Stream, "rendition", uploaded.Rendition, "msn", uploaded.MSN)
+		// The reservation came from an outdated report. Without it, the next segment of that size is judged by the origins' figures.
+		c.ledger.RevokeSize(budget.Describe(uploaded))
 	}
-	return nil
 }
 
 // refreshLedger applies the origins' reservations and releases idle renditions. The caller holds c.mu.

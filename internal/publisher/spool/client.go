@@ -13,8 +13,10 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -23,6 +25,7 @@ import (
 	"github.com/segrelay/segrelay/internal/diskstore"
 	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/replication/protocol"
+	"github.com/segrelay/segrelay/internal/replication/replica"
 	"github.com/segrelay/segrelay/internal/replication/writer"
 	"github.com/segrelay/segrelay/internal/segment"
 )
@@ -95,13 +98,19 @@ type Client struct {
 	publisher string
 	spool     *diskstore.Store
 	uploads   *prometheus.CounterVec
-	changed   cache.Notifier
+	// grantChanged is indexed by the hash of a stream's name, because its waiters outlive a discarded stream.
+	grantChanged [replica.MaxStreams]cache.Notifier
+	// spooledBytes is the sum of stream.spooledBytes. trimMu lets one goroutine at a time lower it.
+	spooledBytes atomic.Int64
+	trimMu       sync.Mutex
 
 	ctx    context.Context
 	cancel context.CancelFunc
 	group  sync.WaitGroup
 
-	mu      sync.Mutex
+	// mu guards what the streams share. Its holder takes no stream's lock, and does no work for a stream.
+	mu sync.Mutex
+	// origins is replaced, never modified.
 	origins []*originLink
 	streams map[string]*stream
 	// presences holds those whose requests have not been cancelled.
@@ -138,20 +147,6 @@ type originLink struct {
 	cancel context.CancelFunc
 }
 
-// stream holds a Writer. Client.mu guards it.
-type stream struct {
-	name   string
-	writer *writer.Writer
-	// isDiscarded ends the stream's inventory requests.
-	isDiscarded bool
-	// notified is the grant of which the waiters on Client.Changed were last told, without its heads.
-	notified Grant
-	// presenceCancellations end the presence requests of encoders that have disconnected.
-	presenceCancellations []context.CancelFunc
-	// takeover belongs to the latest calls of Client.Takeover. It is nil before the first.
-	takeover *takeover
-}
-
 // spoolState is what a publisher persists besides segments.
 type spoolState struct {
 	PublisherID string `json:"publisher_id"`
@@ -182,31 +177,34 @@ func Open(options Options) (*Client, error) {
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	spool.LoadSegments(c.ctx, func(restored *segment.Segment) {
-		c.ensureStream(restored.Stream).writer.RestoreSegment(restored, time.Now())
+		s := c.lockStream(restored.Stream)
+		s.writer.RestoreSegment(restored, time.Now())
+		s.unlock()
 		c.trimSpools()
 	})
 	c.SetOrigins(options.Origins)
-	c.group.Go(c.runTimers)
 	return c, nil
 }
 
 // SetOrigins replaces the set of origins. Those with the same name and address keep their connections,
 // and a new one receives the whole spool.
 func (c *Client) SetOrigins(configured []Origin) {
+	c.replaceOrigins(configured)
+	c.forEachStream(func(s *stream) { s.attachOrigins(c.listOrigins()) })
+}
+
+func (c *Client) replaceOrigins(configured []Origin) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.origins = slices.DeleteFunc(c.origins, func(present *originLink) bool {
+	c.origins = slices.DeleteFunc(slices.Clone(c.origins), func(present *originLink) bool {
 		if slices.ContainsFunc(configured, func(origin Origin) bool { return origin.Name == present.Name && origin.Address == present.Address }) {
 			return false
 		}
 		present.cancel()
-		for _, s := range c.streams {
-			s.writer.RemoveOrigin(present.Name)
-		}
 		return true
 	})
 	for _, origin := range configured {
-		if c.findOrigin(origin.Name) != nil || c.ctx.Err() != nil {
+		if findOrigin(c.origins, origin.Name) != nil || c.ctx.Err() != nil {
 			continue
 		}
 		added := &originLink{Connection: protocol.NewConnection(origin.Address, origin.TLS), Origin: origin, status: OriginStatus{Name: origin.Name}}
@@ -217,9 +215,6 @@ func (c *Client) SetOrigins(configured []Origin) {
 		context.AfterFunc(added.ctx, added.reportConnection.Close)
 		c.origins = append(c.origins, added)
 		c.group.Go(func() { c.sendReports(added) })
-		for _, s := range c.streams {
-			c.attachOrigin(s, added)
-		}
 		for begun := range c.presences {
 			c.startPresence(begun, added)
 		}
@@ -231,6 +226,7 @@ func (c *Client) Close() {
 	c.mu.Lock()
 	c.cancel()
 	c.mu.Unlock()
+	c.forEachStream(func(*stream) {}) // Every later holder of a stream's lock sees the cancellation, and starts nothing.
 	c.group.Wait()
 	c.spool.Close()
 }
@@ -239,38 +235,42 @@ func (c *Client) Close() {
 // The caller calls it for every segment that its encoder supplies, and after Changed while it holds
 // unsealed segments: a standby asks the origins for the stream only for writer.DemandDuration after a call.
 func (c *Client) Claim(streamName string) (Grant, bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	claimed := c.ensureStream(streamName)
-	claimed.writer.RecordDemand(time.Now())
-	c.dispatch(claimed)
-	return claimed.writer.GetGrant()
+	s := c.lockStream(streamName)
+	defer s.unlock()
+	s.writer.RecordDemand(time.Now())
+	c.dispatch(s)
+	return s.writer.GetGrant()
 }
 
 // HasGrant reports whether this publisher is the writer of a stream, and starts no claim.
-func (c *Client) HasGrant(streamName string) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.streams[streamName] != nil && c.streams[streamName].writer.IsActive()
+func (c *Client) HasGrant(streamName string) (hasGrant bool) {
+	c.visitStream(streamName, func(s *stream) { hasGrant = s.writer.IsActive() })
+	return hasGrant
 }
 
 // ObserveSupply records that the encoder has supplied a segment of rendition with the given duration, whether
 // this publisher is active or not. audioVideoRenditions names the renditions that the encoder must supply.
 func (c *Client) ObserveSupply(streamName, rendition string, duration time.Duration, audioVideoRenditions []string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.ensureStream(streamName).writer.ObserveSupply(rendition, duration, slices.Clone(audioVideoRenditions), time.Now())
+	s := c.lockStream(streamName)
+	defer s.unlock()
+	s.writer.ObserveSupply(rendition, duration, slices.Clone(audioVideoRenditions), time.Now())
 }
 
 // IgnorePause calls writer.Writer.IgnorePause for a stream.
 func (c *Client) IgnorePause(streamName string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.ensureStream(streamName).writer.IgnorePause(time.Now())
+	s := c.lockStream(streamName)
+	defer s.unlock()
+	s.writer.IgnorePause(time.Now())
 }
 
-// Changed returns a channel that closes when a grant is received or lost, or its minimums rise.
-func (c *Client) Changed() <-chan struct{} { return c.changed.Changed() }
+// Changed returns a channel that closes when the stream's grant is received or lost, or its minimums rise.
+func (c *Client) Changed(streamName string) <-chan struct{} {
+	return c.getNotifier(streamName).Changed()
+}
+
+func (c *Client) getNotifier(streamName string) *cache.Notifier {
+	return &c.grantChanged[xxhash.Sum64String(streamName)%replica.MaxStreams]
+}
 
 // Publish signs a segment, fsyncs it to the spool and queues it for every origin. A full or slow disk is not an
 // error: the segment is then uploaded from memory. Calls for one rendition are made in MSN order.
@@ -281,41 +281,35 @@ func (c *Client) Publish(sealed *segment.Segment) error {
 	}
 	c.spool.Put(sealed)
 	c.spool.WaitForSegment(sealed, spoolTimeout)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	published := c.ensureStream(sealed.Stream)
-	if err := published.writer.Append(sealed, time.Now()); err != nil {
+	defer c.trimSpools()
+	s := c.lockStream(sealed.Stream)
+	defer s.unlock()
+	if err := s.writer.Append(sealed, time.Now()); err != nil {
 		return err
 	}
-	c.trimSpools()
-	c.dispatch(published)
+	c.dispatch(s)
 	return nil
 }
 
 // IsSpooled reports whether a stream's spool holds a segment with the given IngestedAt.
-func (c *Client) IsSpooled(streamName string, ingestedAt time.Time) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.streams[streamName] != nil && c.streams[streamName].writer.IsSpooled(ingestedAt)
+func (c *Client) IsSpooled(streamName string, ingestedAt time.Time) (isSpooled bool) {
+	c.visitStream(streamName, func(s *stream) { isSpooled = s.writer.IsSpooled(ingestedAt) })
+	return isSpooled
 }
 
-// trimSpools enforces Options.MaxBytes. The caller holds c.mu.
+// trimSpools enforces Options.MaxBytes. The caller holds no lock.
 func (c *Client) trimSpools() {
-	writers := make([]*writer.Writer, 0, len(c.streams))
-	for _, s := range c.streams {
-		writers = append(writers, s.writer)
+	if maxBytes := cmp.Or(c.options.MaxBytes, defaultMaxBytes); c.spooledBytes.Load() > maxBytes {
+		c.trimMu.Lock()
+		defer c.trimMu.Unlock()
+		writer.TrimSpools(c.listStreams(), maxBytes)
 	}
-	writer.TrimSpools(writers, cmp.Or(c.options.MaxBytes, defaultMaxBytes))
 }
 
 // Status returns the status of each stream that was claimed or is in the spool.
 func (c *Client) Status() map[string]StreamStatus {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	statuses := make(map[string]StreamStatus, len(c.streams))
-	for name, reported := range c.streams {
-		statuses[name] = reported.writer.BuildStatus()
-	}
+	statuses := map[string]StreamStatus{}
+	c.forEachStream(func(s *stream) { statuses[s.name] = s.writer.BuildStatus() })
 	return statuses
 }
 
@@ -333,38 +327,15 @@ func (c *Client) Origins() []OriginStatus {
 // SpoolError returns why the spool cannot be written, or nil.
 func (c *Client) SpoolError() error { return c.spool.Err() }
 
-// ensureStream returns the named stream and creates it if necessary. The caller holds c.mu.
-func (c *Client) ensureStream(name string) *stream {
-	if existing := c.streams[name]; existing != nil {
-		return existing
-	}
-	created := &stream{name: name, writer: writer.New(writer.Options{
-		Publisher: c.publisher, Disk: c.spool, Signer: c.options.Signer,
-		ListedSegments: c.options.ListedSegments, RetainedSegments: c.options.RetainedSegments,
-		ReportLoss: func(message string) {
-			if c.options.ReportLoss != nil {
-				c.options.ReportLoss(name, message)
-			}
-		},
-	})}
-	c.streams[name] = created
-	for _, origin := range c.origins {
-		c.attachOrigin(created, origin)
-	}
-	return created
+func (c *Client) listOrigins() []*originLink {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.origins
 }
 
-// attachOrigin makes a stream replicate to an origin. The caller holds c.mu.
-func (c *Client) attachOrigin(s *stream, origin *originLink) {
-	s.writer.AddOrigin(origin.Name)
-	if origin.ctx.Err() == nil {
-		c.group.Go(func() { c.watchInventory(s, origin) })
-	}
-}
-
-// findOrigin returns the named origin, or nil. The caller holds c.mu.
-func (c *Client) findOrigin(name string) *originLink {
-	for _, origin := range c.origins {
+// findOrigin returns the named element of origins, or nil.
+func findOrigin(origins []*originLink, name string) *originLink {
+	for _, origin := range origins {
 		if origin.Name == name {
 			return origin
 		}

@@ -15,9 +15,11 @@ type OriginState = writer.OriginState
 
 // WatchOrigins returns what the origins have told of a stream, and keeps asking them for spoolIdleTimeout. It never blocks.
 func (c *Client) WatchOrigins(streamName string) OriginState {
+	s := c.lockStream(streamName)
+	defer s.unlock()
+	state := s.writer.WatchOrigins(time.Now())
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	state := c.ensureStream(streamName).writer.WatchOrigins(time.Now())
 	state.HasOtherEncoder = slices.Contains(c.encoderStreamsBeforeOutage, streamName) || slices.ContainsFunc(c.origins, func(origin *originLink) bool {
 		return slices.Contains(origin.otherEncoderStreams, streamName)
 	})

@@ -12,7 +12,7 @@ func TestOtherEncoderOutlastsAnOutageOfTheOrigins(t *testing.T) {
 		origin := &originLink{}
 		origin.ctx, origin.cancel = context.WithCancel(t.Context())
 		origin.cancel() // The client starts no request.
-		client := &Client{origins: []*originLink{origin}, streams: map[string]*stream{}}
+		client := &Client{ctx: origin.ctx, origins: []*originLink{origin}, streams: map[string]*stream{}}
 		for index, step := range []struct {
 			delay                time.Duration
 			streamNames          []string
@@ -38,7 +38,7 @@ func TestWriterIsLostOnlyIfEveryOriginSaysSo(t *testing.T) {
 			origin := &originLink{openStreams: map[string]bool{"final": false}, status: OriginStatus{Reachable: isReachable}}
 			origin.ctx, origin.cancel = context.WithCancel(t.Context())
 			origin.cancel() // The client starts no request.
-			client.origins = append(client.origins, origin)
+			client.ctx, client.origins = origin.ctx, append(client.origins, origin)
 		}
 		if actual := client.WatchOrigins("final").IsWriterLost; actual != isSecondReachable {
 			t.Errorf("the second origin answers: %t; got IsWriterLost %t, expected the same", isSecondReachable, actual)

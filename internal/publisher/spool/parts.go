@@ -24,24 +24,23 @@ func (c *Client) PublishParts(parts []*segment.Part, isLast bool) (err error) {
 			return err
 		}
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	published := c.ensureStream(parts[0].Stream)
+	defer c.trimSpools()
+	published := c.lockStream(parts[0].Stream)
+	defer published.unlock()
 	for index, part := range parts {
 		if err := published.writer.AppendPart(part, isLast && index == len(parts)-1, time.Now()); err != nil {
 			return err
 		}
 	}
-	c.trimSpools()
 	c.dispatch(published)
 	return nil
 }
 
 // ObservePartSupply is ObserveSupply for a part, whose rendition has the PART-TARGET target.
 func (c *Client) ObservePartSupply(streamName string, target time.Duration) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.ensureStream(streamName).writer.ObservePartSupply(target, time.Now())
+	s := c.lockStream(streamName)
+	defer s.unlock()
+	s.writer.ObservePartSupply(target, time.Now())
 }
 
 func (c *Client) sendPartUpload(ctx context.Context, s *stream, origin *originLink, upload writer.PartUpload) (apply func()) {

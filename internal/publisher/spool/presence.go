@@ -28,11 +28,12 @@ func (c *Client) BeginPresence(streamName string) (endPresence func()) {
 		c.startPresence(begun, origin)
 	}
 	return func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		ended := c.ensureStream(streamName)
+		ended := c.lockStream(streamName)
+		defer ended.unlock()
 		ended.presenceCancellations = append(ended.presenceCancellations, func() {
 			cancelRequests()
+			c.mu.Lock()
+			defer c.mu.Unlock()
 			delete(c.presences, begun)
 		})
 		c.dispatch(ended)
@@ -59,7 +60,7 @@ func sendPresence(ctx context.Context, origin *originLink, path string) {
 }
 
 // cancelEndedPresences ends the requests of disconnected encoders, unless a takeover would lose their last segments.
-// The caller holds Client.mu.
+// The caller holds s.mu.
 func (s *stream) cancelEndedPresences() {
 	if len(s.presenceCancellations) > 0 && !s.writer.HasUnpublishedSegment() {
 		for _, cancel := range s.presenceCancellations {

@@ -12,7 +12,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/budget"
 	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/replication/lease"
 	"github.com/segrelay/segrelay/internal/replication/protocol"
@@ -25,32 +24,32 @@ const (
 )
 
 // dispatch starts the requests that a stream's writer wants and reports a change of its grant. It follows
-// every event. The caller holds c.mu.
+// every event. The caller holds s.mu.
 func (c *Client) dispatch(s *stream) {
 	if c.ctx.Err() != nil {
 		return
 	}
 	now := time.Now()
 	for _, upload := range s.writer.StartUploads(now) {
-		origin := c.findOrigin(upload.Origin)
+		origin := findOrigin(s.origins, upload.Origin)
 		c.startInOrder(s, origin, upload.Segment.Rendition, func(ctx context.Context) func() { return c.sendUpload(ctx, s, origin, upload) })
 	}
 	for _, upload := range s.writer.StartPartUploads() {
-		origin := c.findOrigin(upload.Origin)
+		origin := findOrigin(s.origins, upload.Origin)
 		c.startInOrder(s, origin, upload.Parts[0].Rendition, func(ctx context.Context) func() { return c.sendPartUpload(ctx, s, origin, upload) })
 	}
 	for _, probe := range s.writer.StartProbes(now) {
-		origin := c.findOrigin(probe.Origin)
+		origin := findOrigin(s.origins, probe.Origin)
 		c.group.Go(func() { c.sendProbe(s, origin, probe) })
 	}
-	for _, origin := range c.origins {
+	for _, origin := range s.origins {
 		if claim, isDue := s.writer.StartClaim(origin.Name, now); isDue {
 			requested := s.takeover
 			c.group.Go(func() { c.sendClaim(s, origin, claim, requested) })
 		}
 	}
 	for _, request := range s.writer.StartClosures(now) {
-		origin := c.findOrigin(request.Origin)
+		origin := findOrigin(s.origins, request.Origin)
 		c.group.Go(func() { c.sendClosure(s, origin, request) })
 	}
 	s.cancelEndedPresences()
@@ -69,38 +68,19 @@ func (c *Client) dispatch(s *stream) {
 		c.options.Logger.Info("found records of another epoch; numbering continues above them", "stream", s.name, "minimum_msn", grant.MinimumMSN)
 	}
 	s.notified = grant
-	c.changed.Notify()
+	c.getNotifier(s.name).Notify()
 }
 
 // applyResult passes the result of a request to a stream's writer. It returns false instead if the
 // stream or the origin has been removed meanwhile.
-func (c *Client) applyResult(s *stream, origin *originLink, apply func()) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if s.isDiscarded || origin.ctx.Err() != nil {
-		return false
-	}
-	apply()
-	c.dispatch(s)
-	return true
-}
-
-// runTimers starts the retries that have become due, and discards idle streams.
-func (c *Client) runTimers() {
-	for c.ctx.Err() == nil {
-		protocol.Sleep(c.ctx, replication.TickInterval)
-		c.mu.Lock()
-		for name, s := range c.streams {
-			if s.writer.ExpireSpool(time.Now().Add(-spoolIdleTimeout)) {
-				s.isDiscarded = true
-				delete(c.streams, name)
-				c.changed.Notify()
-			} else {
-				c.dispatch(s)
-			}
+func (c *Client) applyResult(s *stream, origin *originLink, apply func()) (isApplied bool) {
+	s.update(func(s *stream) {
+		if isApplied = origin.ctx.Err() == nil; isApplied {
+			apply()
+			c.dispatch(s)
 		}
-		c.mu.Unlock()
-	}
+	})
+	return isApplied
 }
 
 // sendClaim uses requested only if claim.IsForced.
@@ -120,7 +100,7 @@ func (c *Client) sendClaim(s *stream, origin *originLink, claim replication.Clai
 	}
 	c.applyResult(s, origin, func() {
 		s.writer.FinishClaim(origin.Name, claim, response, time.Now())
-		// runTimers is too coarse for the buffer of a viewer of parts.
+		// The tick is too coarse for the buffer of a viewer of parts.
 		time.AfterFunc(time.Until(s.writer.GetNextClaimTime(origin.Name)), func() { c.applyResult(s, origin, func() {}) })
 	})
 }
@@ -155,14 +135,7 @@ func (c *Client) sendUpload(ctx context.Context, s *stream, origin *originLink, 
 	}
 	return func() {
 		if response != nil && response.IsOverBudget() {
-			origin.reservations = response.Reservations
-			c.refreshLedger()
-			if c.ledger.ExceedsReported(s.name) {
-				c.options.Logger.Warn("a segment exceeded window.max_bytes and was published; the next one of its size will be refused",
-					"origin", upload.Origin, "stream", s.name, "rendition", upload.Segment.Rendition, "msn", upload.Segment.MSN)
-				// The reservation came from an outdated report. Without it, the next segment of that size is judged by the origins' figures.
-				c.ledger.RevokeSize(budget.Describe(upload.Segment))
-			}
+			c.applyOverrun(origin, upload.Segment, response.Reservations)
 		}
 		s.writer.FinishUpload(upload, response, time.Now())
 	}
@@ -247,16 +220,16 @@ func (c *Client) buildReport(origin *originLink) (report protocol.Report) {
 	}
 	report.Publisher, report.Encoders = c.publisher, map[string]lease.Condition{}
 	report.Host, _ = os.Hostname() // Without it, the status names only the publisher's ID.
+	c.forEachStream(func(s *stream) {
+		if condition, isSupplying := s.writer.GetEncoderCondition(time.Now()); isSupplying {
+			report.Encoders[s.name] = condition
+		}
+		if slices.Contains(s.origins, origin) && s.writer.LacksParts(origin.Name) {
+			report.StreamsLackingParts = append(report.StreamsLackingParts, s.name)
+		}
+	})
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for name, s := range c.streams {
-		if condition, isSupplying := s.writer.GetEncoderCondition(time.Now()); isSupplying {
-			report.Encoders[name] = condition
-		}
-		if origin.ctx.Err() == nil && s.writer.LacksParts(origin.Name) {
-			report.StreamsLackingParts = append(report.StreamsLackingParts, name)
-		}
-	}
 	for _, answered := range c.origins {
 		report.RedundantSources = append(report.RedundantSources, answered.redundantSources...)
 	}

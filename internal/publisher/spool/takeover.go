@@ -9,7 +9,7 @@ import (
 	"github.com/segrelay/segrelay/internal/replication/writer"
 )
 
-// takeover is shared by the concurrent calls of Client.Takeover for one stream. Client.mu guards callCount.
+// takeover is shared by the concurrent calls of Client.Takeover for one stream. stream.mu guards callCount.
 type takeover struct {
 	// ctx ends when the last of those calls fails, which aborts the forced claims in flight.
 	ctx       context.Context
@@ -22,9 +22,8 @@ type takeover struct {
 func (c *Client) Takeover(ctx context.Context, streamName string) error {
 	ctx, cancel := context.WithTimeout(ctx, writer.ForcedClaimDuration)
 	defer cancel()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	claimed, startedAt, isForced := c.ensureStream(streamName), time.Now(), false
+	claimed, startedAt, isForced := c.lockStream(streamName), time.Now(), false
+	defer claimed.unlock()
 	if claimed.takeover == nil || claimed.takeover.callCount == 0 {
 		claimed.takeover = &takeover{}
 		claimed.takeover.ctx, claimed.takeover.cancel = context.WithCancel(context.Background())
@@ -52,13 +51,13 @@ func (c *Client) Takeover(ctx context.Context, streamName string) error {
 			}
 			return fmt.Errorf("take over stream %s: %s: %w", streamName, status.StandbyReason, ctx.Err())
 		}
-		changed := c.Changed()
-		c.mu.Unlock()
+		changed := c.Changed(streamName)
+		claimed.unlock()
 		select {
 		case <-changed:
 		case <-time.After(replication.TickInterval):
 		case <-ctx.Done():
 		}
-		c.mu.Lock()
+		claimed.mu.Lock()
 	}
 }

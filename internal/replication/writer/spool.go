@@ -1,7 +1,6 @@
 package writer
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -124,23 +123,44 @@ func (w *Writer) reportUnpublished(rendition *spooledRendition, abandoned replic
 	w.options.ReportLoss(fmt.Sprintf("MSNs %d to %d of rendition %s are lost%s: no origin confirmed them, and %s", first.MSN, last.MSN, first.Rendition, condition, reason))
 }
 
-// TrimSpools drops segments until the spools of all writers hold at most maxBytes together. It takes the oldest segment
-// of the longest rendition of the largest spool, so no stream loses a segment while another holds more bytes.
-func TrimSpools(writers []*Writer, maxBytes int64) {
-	var byteCount int64
-	for _, w := range writers {
-		byteCount += w.byteCount
-	}
-	for byteCount > maxBytes {
-		largest := slices.MaxFunc(writers, func(a, b *Writer) int { return cmp.Compare(a.byteCount, b.byteCount) })
-		var longest *spooledRendition
-		for _, rendition := range replication.IterateSorted(largest.renditions) {
-			if longest == nil || len(rendition.segments) > len(longest.segments) {
-				longest = rendition
+// Spool is a Writer, or its owner's wrapper that takes its lock.
+type Spool interface {
+	CountSpooledBytes() int64
+	DropOldestSegment(reason string)
+}
+
+// TrimSpools drops segments until spools hold at most maxBytes together. It takes them from the largest spool, so no
+// stream loses a segment while another holds more bytes.
+func TrimSpools[S Spool](spools []S, maxBytes int64) {
+	for {
+		var largest S
+		var largestBytes, totalBytes int64
+		for _, candidate := range spools {
+			byteCount := candidate.CountSpooledBytes()
+			if totalBytes += byteCount; byteCount > largestBytes {
+				largest, largestBytes = candidate, byteCount
 			}
 		}
-		byteCount -= longest.segments[0].FrameSize()
-		largest.dropOldest(longest, fmt.Sprintf("the spools of all streams hold %d bytes at most", maxBytes))
+		if totalBytes <= maxBytes {
+			return
+		}
+		largest.DropOldestSegment(fmt.Sprintf("the spools of all streams hold %d bytes at most", maxBytes))
+	}
+}
+
+// CountSpooledBytes returns the size of the spooled frames.
+func (w *Writer) CountSpooledBytes() int64 { return w.byteCount }
+
+// DropOldestSegment drops the oldest segment of the longest rendition, if there is one.
+func (w *Writer) DropOldestSegment(reason string) {
+	var longest *spooledRendition
+	for _, rendition := range replication.IterateSorted(w.renditions) {
+		if longest == nil || len(rendition.segments) > len(longest.segments) {
+			longest = rendition
+		}
+	}
+	if longest != nil {
+		w.dropOldest(longest, reason)
 	}
 }
 

@@ -81,6 +81,7 @@ func (s *Store) InsertPart(part *segment.Part) bool {
 	s.advanced.Notify()
 	rendition.byteCount += int64(len(part.Body))
 	s.byteCount.Add(int64(len(part.Body)))
+	s.rankForEviction(rendition)
 	s.enforceByteLimit()
 	return true
 }

@@ -209,6 +209,7 @@ func (r *Rendition) publish(next *snapshot) {
 	r.slideWindows(next, next.entries[startIndex:headIndex+1])
 	next.updatePartWindow()
 	r.snapshot.Store(next)
+	r.store.rankForEviction(r)
 	r.notifyWaiters()
 	r.store.advanced.Notify()
 	if next.window != nil && (previous == nil || previous.Ended != next.window.Ended) {

@@ -3,10 +3,13 @@
 package cache
 
 import (
+	"cmp"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/segrelay/segrelay/internal/priorityqueue"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -42,6 +45,9 @@ type Store struct {
 	mu sync.Mutex // serializes all writers of the store and its renditions
 	// fences is keyed by stream, and guarded by mu.
 	fences map[string]expiringFence
+	// evictable holds the renditions that have unreserved segments, the largest first. mu guards it and evictedStreams.
+	evictable      *priorityqueue.Queue[*Rendition, int64]
+	evictedStreams map[string]struct{}
 }
 
 // Stream is an immutable set of renditions. The store replaces it when a rendition is added or removed.
@@ -53,7 +59,10 @@ type Stream struct {
 
 // NewStore returns an empty store.
 func NewStore(limits Limits) *Store {
-	store := &Store{limits: limits, fences: map[string]expiringFence{}}
+	store := &Store{
+		limits: limits, fences: map[string]expiringFence{}, evictedStreams: map[string]struct{}{},
+		evictable: priorityqueue.New[*Rendition](func(a, b int64) int { return cmp.Compare(b, a) }),
+	}
 	store.streams.Store(&map[string]*Stream{})
 	return store
 }
@@ -128,6 +137,7 @@ func (s *Store) RemoveRendition(stream, name string) {
 	if rendition := s.Rendition(stream, name); rendition != nil {
 		s.replaceRendition(stream, name, nil)
 		rendition.isRemoved = true
+		s.evictable.Remove(rendition)
 		s.byteCount.Add(-rendition.byteCount)
 		rendition.notifyWaiters()
 	}
@@ -157,6 +167,7 @@ func (s *Store) replaceRendition(streamName, name string, rendition *Rendition) 
 	streams[streamName] = stream
 	if len(stream.Renditions) == 0 {
 		delete(streams, streamName)
+		delete(s.evictedStreams, streamName)
 	}
 	s.streams.Store(&streams)
 	s.changed.Notify()
@@ -167,18 +178,28 @@ func (s *Store) replaceRendition(streamName, name string, rendition *Rendition) 
 // store fits. The caller holds s.mu.
 func (s *Store) enforceByteLimit() {
 	for s.limits.MaxBytes > 0 && s.ByteCount() > s.limits.MaxBytes {
-		var largest *Rendition
-		for _, stream := range s.Streams() {
-			for _, rendition := range stream.Renditions {
-				hasUnreserved := rendition.countRetained() > CountReservedSegments(s.limits.ListedSegments)
-				if hasUnreserved && (largest == nil || rendition.byteCount > largest.byteCount) {
-					largest = rendition
-				}
-			}
-		}
-		if largest == nil {
+		largest, _, exists := s.evictable.Peek()
+		if !exists {
 			return
 		}
 		largest.evictOldest()
+		s.evictedStreams[largest.Head().Stream] = struct{}{}
 	}
+}
+
+// rankForEviction follows every change of rendition's size or entries. The caller holds s.mu.
+func (s *Store) rankForEviction(rendition *Rendition) {
+	if rendition.countRetained() > CountReservedSegments(s.limits.ListedSegments) && !rendition.isRemoved {
+		s.evictable.Set(rendition, rendition.byteCount)
+	} else {
+		s.evictable.Remove(rendition)
+	}
+}
+
+// TakeEvictedStreams returns the streams that have lost a segment to Limits.MaxBytes since the last call.
+func (s *Store) TakeEvictedStreams() []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	defer clear(s.evictedStreams)
+	return slices.Collect(maps.Keys(s.evictedStreams))
 }

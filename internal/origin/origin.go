@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -174,11 +175,18 @@ func (o *Origin) GetStatus() Status {
 	}
 	for _, candidate := range o.neighbors {
 		if candidate.IsOrigin {
-			status.UnsavedSegments = o.replica.CountUnsaved(time.Now())
+			status.UnsavedSegments = o.replica.CountUnsaved(time.Now(), o.yieldLock)
 			break
 		}
 	}
 	return status
+}
+
+// yieldLock lets the waiters for o.mu, which the caller holds, interrupt a scan of all streams.
+func (o *Origin) yieldLock() {
+	o.mu.Unlock()
+	runtime.Gosched()
+	o.mu.Lock()
 }
 
 // ListSources returns, by stream, its sources and the renditions in which its writer's deliveries are behind.

@@ -24,8 +24,8 @@ func TestOriginExpiresWhatItsPeerHasExpired(t *testing.T) {
 		r := newTestReplica(0, nil)
 		r.uploadSegment(replicationtest.SealSegment(epochA, test.msn))
 		r.ObserveInventory(Neighbor{Name: "peer", IsOrigin: true}, "final", test.inventory, 0, r.now)
-		if r.advanceTime(2 * time.Second); r.BuildInventory("final").Renditions["720p"].Entries != nil != test.isKept || r.CountUnsaved(r.now) > 0 != test.isKept {
-			t.Errorf("%s: expected kept and unsaved to be %t, got %+v and %d unsaved", name, test.isKept, r.BuildInventory("final"), r.CountUnsaved(r.now))
+		if r.advanceTime(2 * time.Second); r.BuildInventory("final").Renditions["720p"].Entries != nil != test.isKept || r.CountUnsaved(r.now, func() {}) > 0 != test.isKept {
+			t.Errorf("%s: expected kept and unsaved to be %t, got %+v and %d unsaved", name, test.isKept, r.BuildInventory("final"), r.CountUnsaved(r.now, func() {}))
 		}
 	}
 }

@@ -40,19 +40,23 @@ func (r *Replica) Version() uint64 { return r.version }
 
 // markChanged records a change to a stream's inventory.
 func (r *Replica) markChanged(streamName string) {
-	if stream := r.streams[streamName]; stream != nil {
-		r.version++
-		stream.version = r.version
+	stream := r.streams[streamName]
+	if stream == nil {
+		return
 	}
+	r.version++
+	if stream.version = r.version; stream.changeElement == nil {
+		stream.changeElement = r.changeOrder.PushBack(streamName)
+	}
+	r.changeOrder.MoveToBack(stream.changeElement)
+	r.scheduleTick(streamName)
 }
 
 // ListChangedStreams returns the names of the streams whose inventories changed after version.
 func (r *Replica) ListChangedStreams(version uint64) []string {
 	var names []string
-	for name, stream := range r.streams {
-		if stream.version > version {
-			names = append(names, name)
-		}
+	for element := r.changeOrder.Back(); element != nil && r.HasChanged(element.Value.(string), version); element = element.Prev() {
+		names = append(names, element.Value.(string))
 	}
 	slices.Sort(names)
 	return names

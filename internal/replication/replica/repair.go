@@ -325,37 +325,47 @@ func (h *replicaRendition) skipHeld(entries []replication.Entry) []replication.E
 // CountUnsaved returns the number of listed segments that are not known to be durable on two origins.
 // It includes what the recovery has yet to copy, and leaves out each rendition's newest segment while that
 // one's confirmation may still be on its way.
-func (r *Replica) CountUnsaved(now time.Time) int {
-	unsavedCount := 0
+// It calls pause after each stream, during which the owner may release its lock.
+func (r *Replica) CountUnsaved(now time.Time, pause func()) (unsavedCount int) {
 	for _, repair := range r.repairs {
 		if repair.isRecovery {
 			unsavedCount++
 		}
 	}
 	for _, stream := range r.streams {
-		for name, rendition := range stream.renditions {
-			newest := rendition.segments.GetNewest()
-			for _, record := range rendition.segments {
-				isOutsideWindow := rendition.segments[len(rendition.segments)-1].MSN-record.MSN >= uint64(r.options.Cache.Limits().ListedSegments)
-				if isOutsideWindow || record == newest && now.Sub(rendition.storedAt) < time.Second {
-					continue
-				}
-				copyCount := 0
-				if r.options.Disk.IsDurable(record) {
-					copyCount++
-				}
-				for _, inventory := range stream.peerInventories {
-					if inventory.Renditions[name].HoldsDurably(replication.DescribeSegment(record)) {
-						copyCount++
-					}
-				}
-				if copyCount < replication.SavedCopyCount {
-					unsavedCount++
-				}
+		unsavedCount += r.countUnsavedSegments(stream, now)
+		pause()
+	}
+	return unsavedCount
+}
+
+func (r *Replica) countUnsavedSegments(stream *replicaStream, now time.Time) (unsavedCount int) {
+	for name, rendition := range stream.renditions {
+		newest := rendition.segments.GetNewest()
+		for _, record := range slices.Backward(rendition.segments) {
+			if rendition.segments[len(rendition.segments)-1].MSN-record.MSN >= uint64(r.options.Cache.Limits().ListedSegments) {
+				break
+			}
+			isBeingSaved := record == newest && now.Sub(rendition.storedAt) < time.Second
+			if !isBeingSaved && r.countCopies(stream, name, record) < replication.SavedCopyCount {
+				unsavedCount++
 			}
 		}
 	}
 	return unsavedCount
+}
+
+// countCopies returns the number of origins that are known to have fsynced record.
+func (r *Replica) countCopies(stream *replicaStream, renditionName string, record *segment.Segment) (copyCount int) {
+	if r.options.Disk.IsDurable(record) {
+		copyCount++
+	}
+	for _, inventory := range stream.peerInventories {
+		if inventory.Renditions[renditionName].HoldsDurably(replication.DescribeSegment(record)) {
+			copyCount++
+		}
+	}
+	return copyCount
 }
 
 // forgetPeerInventories discards what an origin announced, because its process has been replaced.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"container/list"
 	"fmt"
 	"maps"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/budget"
 	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/priorityqueue"
 	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/replication/lease"
 	"github.com/segrelay/segrelay/internal/segment"
@@ -55,6 +57,10 @@ type Replica struct {
 
 	options Options
 	streams map[string]*replicaStream
+	// changeOrder holds the name of each stream that has a version, the highest last.
+	changeOrder list.List
+	// timers holds the time from which Tick visits each stream.
+	timers  *priorityqueue.Queue[string, time.Time]
 	ledger  *budget.Ledger
 	repairs map[repairKey]*pendingRepair
 	// dueRepairs holds the repairs that had no free holder at the last scan, by rank. repairScanAt is the time of the next.
@@ -123,7 +129,9 @@ type replicaStream struct {
 	// lateEpoch is the replication.ClaimResponse.LateEpoch.
 	lateEpoch segment.Epoch
 	version   uint64
-	receipts  receiptTable
+	// changeElement is in Replica.changeOrder, or nil while version is 0.
+	changeElement *list.Element
+	receipts      receiptTable
 	confirmation
 }
 
@@ -144,6 +152,7 @@ func New(options Options) *Replica {
 	return &Replica{
 		ledger:        budget.NewLedger(limits.MaxBytes, cache.CountReservedSegments(limits.ListedSegments)),
 		options:       options,
+		timers:        priorityqueue.New[string](time.Time.Compare),
 		streams:       map[string]*replicaStream{},
 		repairs:       map[repairKey]*pendingRepair{},
 		fetchCounts:   map[string]int{},
@@ -363,11 +372,20 @@ func (r *Replica) ensureStream(name string, now time.Time) *replicaStream {
 		if oldestName == "" {
 			return nil
 		}
-		delete(r.streams, oldestName)
+		r.removeStream(oldestName)
 	}
 	stream := &replicaStream{renditions: map[string]*replicaRendition{}, peerInventories: map[string]replication.Inventory{}, receipts: receiptTable{}, activeAt: now}
 	r.streams[name] = stream
+	r.scheduleTick(name)
 	return stream
+}
+
+func (r *Replica) removeStream(name string) {
+	if element := r.streams[name].changeElement; element != nil {
+		r.changeOrder.Remove(element)
+	}
+	r.timers.Remove(name)
+	delete(r.streams, name)
 }
 
 // ensureRendition returns the named rendition and creates it if necessary, or nil at MaxRenditions.

@@ -37,37 +37,73 @@ func (r *Replica) Tick(now time.Time) (surveyStreams []string) {
 		return nil
 	}
 	r.detectPause(now)
+	for _, name := range r.options.Cache.TakeEvictedStreams() {
+		r.scheduleTick(name)
+	}
 	hasExpired := false
-	for name, stream := range replication.IterateSorted(r.streams) {
-		for renditionName, rendition := range replication.IterateSorted(stream.renditions) {
-			if len(rendition.segments) == 0 {
-				continue
-			}
-			if now.Sub(rendition.storedAt) > r.options.IdleTimeout {
-				r.expireRendition(name, renditionName, rendition)
-				hasExpired = true
-				continue
-			}
-			// The byte limit evicts from any rendition, always at the oldest segment.
-			if oldest := rendition.segments[0]; r.options.Cache.Rendition(name, renditionName).Find(oldest.MSN, oldest.FileName()) == nil {
-				r.dropEvicted(name, renditionName, rendition)
-			}
-			if !rendition.isListed && (now.Sub(rendition.createdAt) > backfillTimeout || !r.isRepairing(name, renditionName, segment.MaxMSN)) {
-				r.startListing(name, renditionName, rendition)
-			}
-			if r.resolveHole(name, renditionName, rendition, now) && !slices.Contains(surveyStreams, name) {
-				surveyStreams = append(surveyStreams, name)
-			}
-		}
-		if now.Sub(stream.activeAt) > StreamStateRetention && !stream.hasSegments() {
-			delete(r.streams, name)
-			hasExpired = true
+	for _, name := range r.takeDueStreams(now) {
+		result := r.tickStream(name, now)
+		if hasExpired = hasExpired || result.hasExpired; result.needsSurvey {
+			surveyStreams = append(surveyStreams, name)
 		}
 	}
 	if hasExpired {
 		r.saveState()
 	}
 	return surveyStreams
+}
+
+// scheduleTick makes the next Tick visit a stream. Only a stream that has changed, or waits for a timeout, needs a visit.
+func (r *Replica) scheduleTick(streamName string) {
+	if r.streams[streamName] != nil {
+		r.timers.Set(streamName, time.Time{})
+	}
+}
+
+// takeDueStreams returns, in name order, the streams whose timers have fired.
+func (r *Replica) takeDueStreams(now time.Time) (names []string) {
+	for name, dueAt, exists := r.timers.Peek(); exists && !dueAt.After(now); name, dueAt, exists = r.timers.Peek() {
+		names = append(names, name)
+		r.timers.Remove(name)
+	}
+	slices.Sort(names)
+	return names
+}
+
+type tickResult struct{ hasExpired, needsSurvey bool }
+
+// tickStream is Tick for one stream. It sets the stream's timer.
+func (r *Replica) tickStream(name string, now time.Time) (result tickResult) {
+	stream := r.streams[name]
+	dueAt := stream.activeAt.Add(StreamStateRetention)
+	for renditionName, rendition := range replication.IterateSorted(stream.renditions) {
+		if len(rendition.segments) == 0 {
+			continue
+		}
+		if now.Sub(rendition.storedAt) > r.options.IdleTimeout {
+			r.expireRendition(name, renditionName, rendition)
+			result.hasExpired = true
+			continue
+		}
+		// The byte limit evicts from any rendition, always at the oldest segment.
+		if oldest := rendition.segments[0]; r.options.Cache.Rendition(name, renditionName).Find(oldest.MSN, oldest.FileName()) == nil {
+			r.dropEvicted(name, renditionName, rendition)
+		}
+		if !rendition.isListed && (now.Sub(rendition.createdAt) > backfillTimeout || !r.isRepairing(name, renditionName, segment.MaxMSN)) {
+			r.startListing(name, renditionName, rendition)
+		}
+		result.needsSurvey = r.resolveHole(name, renditionName, rendition, now) || result.needsSurvey
+		if dueAt = getEarlierTime(dueAt, rendition.storedAt.Add(r.options.IdleTimeout)); !rendition.isListed || rendition.hole.head != nil {
+			dueAt = now
+		}
+	}
+	if now.Sub(stream.activeAt) > StreamStateRetention && !stream.hasSegments() {
+		r.removeStream(name)
+		result.hasExpired = true
+	} else {
+		r.timers.Set(name, dueAt)
+	}
+	return result
 }
 
 // detectPause restarts every lease after a pause, during which this origin could not hear the writer.

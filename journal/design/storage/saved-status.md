@@ -86,7 +86,7 @@ in each round. The stream added one per second, so the backlog shrank by 0.8 per
 | A log file per rendition | One fsync and a natural order, but a new format with compaction. |
 | Temporary names, parallel fsyncs, then renames in MSN order | Chosen, with up to eight files per rendition. The first file keeps its final name, so the steady state has no rename. |
 
-A backlog of 16 now takes 2 rounds instead of 16 (`TestBacklogSharesItsRoundsOfFsyncs`). The order of the renames survives a power
+[The log](append-only-log.md) has since replaced these files. With them, a backlog of 16 took 2 rounds instead of 16. The order of the renames survives a power
 cut on a journaling file system; POSIX does not promise it, and it was not tested with a real cut.
 
 ## A real power cut

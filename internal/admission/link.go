@@ -103,7 +103,7 @@ func (m *linkMeter) endBacklog() { m.inBacklog, m.backlogAge = rateAverage{}, 0 
 func (m *linkMeter) measureLag(demandRate float64) (lag time.Duration) {
 	// A node can admit more than its link carries before it has measured the link. That is no interruption, so it acts at once.
 	if m.gain > 0 && m.backlogAge > 2*TickInterval && demandRate > m.usual.getRate() {
-		lag = stepDownLag
+		lag = maxMovingLag
 	}
 	backlogLag := time.Duration(float64(m.backlogAge) * max(1-sustainableShare*m.inBacklog.getRate()/max(demandRate, 1), 0))
 	if m.backlogAge >= lateBacklogAge && backlogLag >= slowLag {

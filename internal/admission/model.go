@@ -17,8 +17,10 @@ const (
 	sustainableShare = 0.96
 
 	// A node is slow from slowLag, which exceeds the error of the measurement. It is late from lateLag, which
-	// exceeds what a noisy machine causes in passing. From stepDownLag, moves have not sufficed.
-	slowLag, lateLag, stepDownLag = 150 * time.Millisecond, 250 * time.Millisecond, 600 * time.Millisecond
+	// exceeds what a noisy machine causes in passing.
+	slowLag, lateLag = 150 * time.Millisecond, 250 * time.Millisecond
+	// Viewers step down from stepDownLag. If they can move, they first have until maxMovingLag for that.
+	stepDownLag, maxMovingLag = 600 * time.Millisecond, time.Second
 	// A backlog that has lasted standingBacklogAge above standingShare would leave the viewers behind for a long time.
 	standingBacklogAge, standingShare = 3 * time.Second, (watchingShare + sustainableShare) / 2
 	// A node that has had no lag for recoveryTime is on time, whatever its budget.
@@ -132,7 +134,8 @@ func Decide(previous Decision, m *Measurements) Decision {
 	decision.WasLate = isLate || previous.WasLate && hasRecentLag
 	decision.IsSlow = decision.WasLate || isEnforced && m.Lag >= slowLag
 	if isLate {
-		decision.Excess, decision.MustStepDown = 1-switchShare/utilization, previous.MustStepDown || m.Lag >= stepDownLag
+		mayStillMove := m.Limits.ReserveRatio > 0 && m.Lag < maxMovingLag
+		decision.Excess, decision.MustStepDown = 1-switchShare/utilization, previous.MustStepDown || m.Lag >= stepDownLag && !mayStillMove
 	}
 	return decision
 }

@@ -22,6 +22,8 @@ So the moves end when enough viewers have left or the fault has ended, however f
 | The present speed | The last 0.5 s of work, in which one tick counts as at most 125 ms | The old rule took the rate of one backlog, so a pause of the machine looked like a lasting loss. It also froze that rate while the edge was late |
 | When the edge is late | A lag of 250 ms above 96% | At 150 ms, a loss of 64% for half a second began to move viewers whose buffers covered it |
 | A backlog that stands | Late after 3 s above 93% | The fleet's simulation kept an edge at 97% for good, with delays of 3 s and no growing lag |
+| When viewers step down | At a lag of 1 s, or 0.6 s without other edges | At 0.6 s, one run stepped 757 down although every move found room. In 40 simulated fleets, 1 s had 29% fewer step-downs and as many stalls |
+| Which speed a healthy edge uses | The mean of 4 s. Joins also stay within 1.2 times the present one | The present speed varies so much that it refused the first renditions of admitted joins |
 | Who moves | Whole segments before parts, the newest first | Their buffers cover the handshake |
 
 The proposed order of remedies had step-downs before moves. I reversed it: a 410 makes players avoid the variant afterwards, saves only a third of a phone's cost, and the tests require none while other edges have room.
@@ -36,6 +38,8 @@ Rewind and backfill can draw on the spare share from which `computeArrivalRate` 
 | 24 of 500 clients with a timeout of 1.5 s got into an idle edge | Joins waited 3 s for proof, and a reload right after a fast download proved nothing | 0.9 s, and that reload counts: 500 of 500 |
 
 The shorter wait alone refused 334 to 813 of 1,300 simulated joins from distant lines. TCP shows their link within a second, so those are now admitted when the wait ends.
+On a traffic shaper for 188 viewers, that admitted 226 to 269 in a surge of 1,000 a second, and stepped 88 to 143 down. With the second step of the ramp after 0.45 s instead of 1 s, it is 149 to 180, and 0 to 29. Nobody stalled.
+**That is worse than the wait of 3 s,** and two of those three long cases fail. An edge that answers within 1 s and refuses nobody on a wide link must have admitted 200 viewers 1.1 s after the first join.
 
 ## Handshakes
 

@@ -57,6 +57,7 @@ type demuxer struct {
 	bitrates map[trackKey]int
 	// milliseconds is the last timestamp without its wraparound.
 	milliseconds int64
+	hasTimestamp bool
 	// videoLossCount counts the truncated video messages. observedLossCounts holds its value at the last frame of each video track.
 	videoLossCount     int
 	observedLossCounts [256]int
@@ -92,13 +93,22 @@ func (d *demuxer) readData(body []byte) error {
 	return nil
 }
 
+// advanceClock moves d.milliseconds to the nearest value that equals timestamp modulo 2^31. That covers both periods
+// in use: RTMP specifies 32 bits, and ffmpeg writes 31.
+func (d *demuxer) advanceClock(timestamp uint32) {
+	if !d.hasTimestamp {
+		d.milliseconds, d.hasTimestamp = int64(int32(timestamp)), true
+	}
+	d.milliseconds += int64(int32(timestamp-uint32(d.milliseconds)) << 1 >> 1)
+}
+
 func (d *demuxer) readMedia(received rawMessage) error {
 	body := cryptobyte.String(received.body)
 	header := tagHeader{isVideo: received.messageType == typeVideo}
 	if body.Empty() || header.isVideo && body[0]>>4&7 == frameTypeCommand {
 		return nil
 	}
-	d.milliseconds += int64(int32(received.timestamp - uint32(d.milliseconds)))
+	d.advanceClock(received.timestamp)
 	if !header.read(&body) {
 		return d.skipTruncatedTag(header.isVideo)
 	}

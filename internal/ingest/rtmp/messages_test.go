@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/bluenviron/gortmplib/pkg/amf0"
 	"github.com/bluenviron/gortmplib/pkg/rawmessage"
@@ -44,6 +45,25 @@ func TestContinuationChunkMayOmitTheExtendedTimestamp(t *testing.T) {
 		chunks := slices.Concat([]byte{4, 0xff, 0xff, 0xff, 0, 0, 200, typeVideo, 1, 0, 0, 0}, timestamp, body[:defaultChunkSize], []byte{0xc4}, repeated, body[defaultChunkSize:])
 		if actual, err := newChunkReader(bytes.NewReader(chunks)).readMessage(); err != nil || actual.timestamp != 1<<24 || !bytes.Equal(actual.body, body) {
 			t.Errorf("repeated timestamp %x: expected the whole message, got %+v and %v", repeated, actual, err)
+		}
+	}
+}
+
+func TestTimestampsOfEitherWidthWrapWithoutAJump(t *testing.T) {
+	expected, _ := receiveChunks(formatSession(t, encodeMessages(t)...))
+	for _, test := range []struct{ boundary, period time.Duration }{{1 << 24, 1 << 32}, {1 << 30, 1 << 31}, {1 << 31, 1 << 31}, {1 << 31, 1 << 32}, {1 << 32, 1 << 32}} {
+		messages := encodeMessages(t)
+		for index, next := range messages {
+			messages[index].Timestamp = (next.Timestamp + (test.boundary-1500)*time.Millisecond) % (test.period * time.Millisecond)
+		}
+		actual, _ := receiveChunks(formatSession(t, messages...))
+		if len(actual.Frames) != len(expected.Frames) || actual.RunCount != 1 || len(actual.Problems) > 0 {
+			t.Fatalf("%d: expected %d frames in one run, got %d in %d and %q", test, len(expected.Frames), len(actual.Frames), actual.RunCount, actual.Problems)
+		}
+		for index, frame := range actual.Frames {
+			if elapsed := frame.DTS - actual.Frames[0].DTS; elapsed != expected.Frames[index].DTS-expected.Frames[0].DTS {
+				t.Fatalf("%d: frame %d is %s after the first", test, index, elapsed)
+			}
 		}
 	}
 }

@@ -57,13 +57,14 @@ func (p *Publisher) serveIngest(writer http.ResponseWriter, request *http.Reques
 	}
 }
 
-// isHarmless reports whether a working encoder gets refused for request, so that it does not count as a rejected upload.
+// isHarmless reports whether a working encoder or a health check gets refused for request, so that it does not count as a rejected upload.
 // ffmpeg asks for the challenge with Expect before each upload with Basic credentials, and reads its playlist with append_list.
 func isHarmless(request *http.Request, refused *refusal) bool {
+	isRead := request.Method == http.MethodGet || request.Method == http.MethodHead || request.Method == http.MethodOptions
 	if refused.error == errNoCredentials {
-		return request.Header.Get("Expect") != "" || hlspush.IsDerivedPlaylist(request.URL.Path)
+		return isRead || request.Header.Get("Expect") != "" || hlspush.IsDerivedPlaylist(request.URL.Path)
 	}
-	return refused.status == http.StatusMethodNotAllowed && (request.Method == http.MethodGet || request.Method == http.MethodHead)
+	return isRead && refused.status != http.StatusUnauthorized
 }
 
 func (p *Publisher) rejectUpload(writer http.ResponseWriter, stream, path string, refused *refusal) {

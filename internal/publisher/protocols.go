@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"syscall"
 	"time"
 
 	gosrt "github.com/datarhei/gosrt"
@@ -29,8 +30,8 @@ func (p *Publisher) serveRTMP(accepted *connection, transport net.Conn) error {
 	defer transport.Close()
 	defer context.AfterFunc(p.connections, func() { transport.Close() })()
 	client, err := rtmp.Accept(transport)
-	if errors.Is(err, io.EOF) {
-		return nil // A health check connects and closes.
+	if isClosedByPeer(err) {
+		return nil // A health check connects and closes, without a request to publish.
 	} else if err != nil {
 		return err
 	}
@@ -47,6 +48,11 @@ func (p *Publisher) serveRTMP(accepted *connection, transport net.Conn) error {
 	return err
 }
 
+// isClosedByPeer reports whether err results from the peer's FIN or RST. A TLS alert, which explains a failure, does not.
+func isClosedByPeer(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
+}
+
 func (p *Publisher) serveSRT(accepted *connection, request gosrt.ConnRequest) error {
 	var passphrase string
 	path, err := srt.ParseStreamID(request.StreamId())
@@ -57,7 +63,11 @@ func (p *Publisher) serveSRT(accepted *connection, request gosrt.ConnRequest) er
 		request.Reject(gosrt.REJX_BAD_REQUEST + gosrt.RejectionReason(asRefusal(err).status-http.StatusBadRequest))
 		return err
 	}
-	return accepted.receive(func(sink packager.Sink) error { return srt.Receive(revocableRequest{request, accepted.access}, sink) })
+	err = accepted.receive(func(sink packager.Sink) error { return srt.Receive(revocableRequest{request, accepted.access}, sink) })
+	if errors.Is(err, srt.ErrNoData) {
+		return nil
+	}
+	return err
 }
 
 // revocableRequest closes its connection when access is revoked.

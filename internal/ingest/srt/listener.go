@@ -27,6 +27,10 @@ const (
 func Listen(address string, reportRejection func(error)) (gosrt.Listener, error) {
 	settings := gosrt.DefaultConfig()
 	settings.Logger = handshakeLogger{drainingLogger{gosrt.NewLogger(nil)}, reportRejection}
+	// The library binds an IP address in its own family alone. A wildcard serves both, as it does for TCP.
+	if host, port, err := net.SplitHostPort(address); err == nil && net.ParseIP(host).IsUnspecified() {
+		address = ":" + port
+	}
 	return gosrt.Listen("srt", address, settings)
 }
 
@@ -59,7 +63,7 @@ func ReadPassphrase(path string) (string, error) {
 	return passphrase, err
 }
 
-// Receive accepts request and passes its media to sink until the listener closes. It returns nil if the caller closes the connection.
+// Receive accepts request and passes its media to sink until the listener closes. It returns nil or ErrNoData if the caller closes the connection.
 func Receive(request gosrt.ConnRequest, sink packager.Sink) error {
 	if caller, isUDP := request.RemoteAddr().(*net.UDPAddr); isUDP && caller.IP.IsLoopback() {
 		request.SetReceiverLatency(loopbackLatency)

@@ -71,3 +71,29 @@ func TestListenerSurvivesCorruptHandshakes(t *testing.T) {
 	// A handshake is dropped while the backlog is full.
 	testutil.WaitUntil(t, time.Minute, func() error { return dial(listener.Addr(), 2*time.Second) })
 }
+
+func TestWildcardListenerServesBothAddressFamilies(t *testing.T) {
+	probe, err := net.ListenPacket("udp6", "[::1]:0")
+	if err != nil {
+		t.Skipf("the machine has no IPv6 loopback address: %v", err)
+	}
+	probe.Close()
+	for _, address := range []string{"[::]:0", "0.0.0.0:0", ":0"} {
+		listener, err := Listen(address, func(error) {})
+		testutil.Must(t, err)
+		defer listener.Close()
+		go func() {
+			for request, err := listener.Accept2(); err == nil; request, err = listener.Accept2() {
+				_, _ = request.Accept() // A failure fails Dial. The listener closes the connection.
+			}
+		}()
+		_, port, _ := net.SplitHostPort(listener.Addr().String())
+		for _, host := range []string{"127.0.0.1", "::1"} {
+			conn, err := gosrt.Dial("srt", net.JoinHostPort(host, port), gosrt.DefaultConfig())
+			if err != nil {
+				t.Fatalf("listener at %s, caller at %s: %v", address, host, err)
+			}
+			conn.Close()
+		}
+	}
+}

@@ -15,6 +15,9 @@ import (
 // idleTimeout bounds the time for which a caller may send only keepalive packets.
 const idleTimeout = 30 * time.Second
 
+// ErrNoData means that a caller closed its connection without sending a packet, as a health check does.
+var ErrNoData = errors.New("the caller sent no data")
+
 // packetReader reads and counts the packets of conn.
 type packetReader struct {
 	conn      gosrt.Conn
@@ -39,7 +42,9 @@ func (r *packetReader) receiveStream(sink packager.Sink) error {
 				sink.ReportProblem("%d packets were not published: the connection closed before they were read", unreadCount)
 			}
 			if err = cmp.Or(r.conn.CloseReason(), err); errors.Is(err, gosrt.ErrPeerShutdown) {
-				err = nil
+				if err = nil; r.readCount.Load() == 0 {
+					return ErrNoData
+				}
 			}
 			flushError := stream.flush()
 			return cmp.Or(err, flushError)

@@ -11,7 +11,6 @@ import (
 // ReopeningListener binds its address again after a failure. The library's listener stops reading its socket
 // at any error but a timeout, such as ENOMEM.
 type ReopeningListener struct {
-	address      string
 	boundAddress net.Addr
 	// OnRejection, if not nil, is the reportRejection of Listen. Set it before the first Accept.
 	OnRejection func(error)
@@ -29,10 +28,7 @@ func NewReopeningListener(address string) (*ReopeningListener, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Listen has parsed both. The bound host would turn a dual-stack wildcard into IPv6 alone.
-	host, _, _ := net.SplitHostPort(address)
-	_, port, _ := net.SplitHostPort(inner.Addr().String())
-	l.address, l.boundAddress, l.inner = net.JoinHostPort(host, port), inner.Addr(), inner
+	l.boundAddress, l.inner = inner.Addr(), inner
 	return l, nil
 }
 
@@ -70,7 +66,7 @@ func (l *ReopeningListener) ensureBound() (inner gosrt.Listener, err error) {
 		return nil, net.ErrClosed
 	}
 	if l.inner == nil {
-		l.inner, err = Listen(l.address, l.reportRejection)
+		l.inner, err = Listen(l.boundAddress.String(), l.reportRejection)
 	}
 	return l.inner, err
 }

@@ -83,3 +83,28 @@ func FuzzTransportStream(f *testing.F) {
 		testutil.Must(t, sink.CheckOutput())
 	})
 }
+
+func TestFramesAndCuesCrossTheTimestampWraparound(t *testing.T) {
+	// ffmpeg adds 1.4 s, so the clock wraps after 1.6 s. The first cue arrives before that, and the second one after it.
+	const firstPTS = 95442*time.Second + 100*time.Millisecond
+	stream := packagertest.Encode(t, packagertest.H264+"-bf 0 -output_ts_offset 95440.7 -f mpegts")
+	sink, err := receiveStream(packagertest.InsertCues(stream, map[int][]byte{
+		1: packagertest.BuildSpliceInsert(1, firstPTS+2*time.Second, time.Minute),
+		9: packagertest.BuildTimeSignal(2, 0x20, firstPTS+time.Second, 0),
+	}), packetSize)
+	if err != nil || len(sink.Frames) != 15+25 || sink.RunCount != 1 || len(sink.Problems) > 0 {
+		t.Fatalf("expected 40 frames in one run, got %d in %d, %q and %v", len(sink.Frames), sink.RunCount, sink.Problems, err)
+	}
+	parts := sink.Media["video"]
+	var starts []time.Duration
+	for _, part := range parts {
+		for _, dateRange := range part.TimedDateRanges {
+			if start := (dateRange.Start - parts[0].Start).Round(time.Millisecond); !slices.Contains(starts, start) {
+				starts = append(starts, start)
+			}
+		}
+	}
+	if expected := []time.Duration{2 * time.Second, time.Second}; !slices.Equal(starts, expected) {
+		t.Errorf("expected date ranges at %s, got %s", expected, starts)
+	}
+}

@@ -138,29 +138,6 @@ func countSkippable(segments []*segment.Segment) int {
 	return count
 }
 
-// computeVersion returns the least protocol version that the playlist needs (section 8).
-func computeVersion(segments []*segment.Segment, targetDuration, skippedCount int, hasParts bool) int {
-	if skippedCount > 0 || hasParts {
-		return 9
-	}
-	version := 3 // fractional EXTINF
-	if slices.Contains(segments[len(segments)-1].PlaylistTags, "#EXT-X-I-FRAMES-ONLY") {
-		version = 4
-	}
-	for _, listed := range segments {
-		// Before version 6, the target duration bounds EXTINF without rounding.
-		if listed.Init != nil || listed.Duration > time.Duration(targetDuration)*time.Second {
-			return 6
-		}
-		for _, key := range listed.Keys {
-			if !isAES128(key) || strings.Contains(key.Attributes, "KEYFORMAT") {
-				version = 5
-			}
-		}
-	}
-	return version
-}
-
 // mediaWriter tracks the state that a client accumulates while it reads the playlist.
 type mediaWriter struct {
 	bytes.Buffer

@@ -68,7 +68,7 @@ func RenderMultivariant(source *segment.Multivariant, options MultivariantOption
 
 	var text strings.Builder
 	text.WriteString("#EXTM3U\n")
-	for _, tag := range source.Tags {
+	for _, tag := range raiseVersion(source.Tags, entries) {
 		text.WriteString(tag + "\n")
 	}
 	if options.SteeringURI != "" {

@@ -162,9 +162,9 @@ func (r *rendition) updateAttributes(next part, now time.Time) {
 }
 
 func (r *rendition) marshalPart(next part, audioEnd time.Duration, now time.Time) (body []byte, err error) {
-	tracks := []fragmentTrack{{r.mainFormat, next.samples}}
+	tracks := []fragmentTrack{{r.mainFormat, next.samples, r.main.getLanguage()}}
 	if audio := r.replaceForeignAudio(r.takeAudio(audioEnd), now); r.audioFormat != nil {
-		tracks = append(tracks, fragmentTrack{r.audioFormat, audio})
+		tracks = append(tracks, fragmentTrack{r.audioFormat, audio, r.audio.getLanguage()})
 	}
 	if r.init == nil {
 		if r.init, err = marshalInit(tracks); err != nil {

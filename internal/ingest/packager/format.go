@@ -1,28 +1,15 @@
 package packager
 
 import (
-	"bytes"
-	"encoding/binary"
 	"fmt"
-	"math/bits"
 	"reflect"
 	"time"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
 	"github.com/segrelay/segrelay/internal/mediatime"
 )
-
-const (
-	videoTimescale = 90000
-	maxDimension   = 1<<16 - 1
-)
-
-// videoRanges holds the VIDEO-RANGE of each transfer characteristic that is not SDR (ITU-T H.273).
-var videoRanges = map[uint8]string{16: "PQ", 18: "HLG"}
 
 // format is an immutable decoder configuration, with the playlist attributes that follow from it.
 type format struct {
@@ -33,8 +20,11 @@ type format struct {
 	timescale int64
 
 	width, height    int
-	videoRange       string
 	pixelAspectRatio aspectRatio
+	// decoderConfig is the avcC or hvcC box.
+	decoderConfig []byte
+	color         colorInfo
+	hdr           hdrMetadata
 
 	channelCount int
 	// frameTicks is the duration of each audio frame.
@@ -69,62 +59,6 @@ func (f *format) alignFrame(dts time.Duration) (start, duration time.Duration) {
 func (f *format) buildSilence(dts time.Duration, now time.Time) sample {
 	dts, duration := f.alignFrame(dts)
 	return sample{format: f, dts: dts, pts: dts, duration: duration, isKeyframe: true, isGenerated: true, payload: f.silence, arrivedAt: now}
-}
-
-func parseVideoFormat(codec Codec, sets parameterSets) (*format, error) {
-	parseFormat := parseH264Format
-	if codec == CodecH265 {
-		parseFormat = parseH265Format
-	}
-	parsed, err := parseFormat(sets)
-	if err != nil {
-		return nil, fmt.Errorf("parse the sequence parameter set: %w", err)
-	}
-	if min(parsed.width, parsed.height) < 1 || max(parsed.width, parsed.height) > maxDimension {
-		return nil, fmt.Errorf("the sequence parameter set has the invalid resolution %dx%d", parsed.width, parsed.height)
-	}
-	parsed.family = codec
-	return parsed, nil
-}
-
-func parseH264Format(sets parameterSets) (*format, error) {
-	var sps h264.SPS
-	if err := sps.Unmarshal(sets[unitSPS]); err != nil {
-		return nil, err
-	}
-	parsed := &format{
-		codec: &codecs.H264{SPS: sets[unitSPS], PPS: sets[unitPPS]}, codecName: fmt.Sprintf("avc1.%x", sets[unitSPS][1:4]),
-		timescale: videoTimescale, width: sps.Width(), height: sps.Height(),
-	}
-	if sps.VUI != nil {
-		parsed.videoRange = videoRanges[sps.VUI.TransferCharacteristics]
-		parsed.pixelAspectRatio = decodeAspectRatio(sps.VUI.AspectRatioIdc, aspectRatio{sps.VUI.SarWidth, sps.VUI.SarHeight})
-	}
-	return parsed, nil
-}
-
-func parseH265Format(sets parameterSets) (*format, error) {
-	var sps h265.SPS
-	sets[unitSPS] = removeSubLayerLevels(sets[unitSPS])
-	if err := sps.Unmarshal(sets[unitSPS]); err != nil {
-		return nil, err
-	}
-	// ISO 14496-15, section E.3, derives the name from the 12 bytes of profile_tier_level.
-	profile := h264.EmulationPreventionRemove(sets[unitSPS][2:])[1:13]
-	name := fmt.Sprintf("hvc1.%s%d.%X.%c%d", []string{"", "A", "B", "C"}[profile[0]>>6], profile[0]&0x1f,
-		bits.Reverse32(binary.BigEndian.Uint32(profile[1:])), "LH"[profile[0]>>5&1], profile[11])
-	for _, constraints := range bytes.TrimRight(profile[5:11], "\x00") {
-		name += fmt.Sprintf(".%X", constraints)
-	}
-	parsed := &format{
-		codec: &codecs.H265{VPS: sets[unitVPS], SPS: sets[unitSPS], PPS: sets[unitPPS]}, codecName: name,
-		timescale: videoTimescale, width: sps.Width(), height: sps.Height(),
-	}
-	if sps.VUI != nil {
-		parsed.videoRange = videoRanges[sps.VUI.TransferCharacteristics]
-		parsed.pixelAspectRatio = decodeAspectRatio(sps.VUI.AspectRatioIdc, aspectRatio{sps.VUI.SarWidth, sps.VUI.SarHeight})
-	}
-	return parsed, nil
 }
 
 func parseAACFormat(config []byte) (*format, error) {

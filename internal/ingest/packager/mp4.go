@@ -7,25 +7,14 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
 
 	"github.com/segrelay/segrelay/internal/mediatime"
-	"github.com/segrelay/segrelay/internal/segment"
 )
 
 // fragmentTrack is one track of a part. Its index plus 1 is its MP4 track ID.
 type fragmentTrack struct {
 	format  *format
 	samples []sample
-}
-
-func marshalInit(tracks []fragmentTrack) (*segment.Resource, error) {
-	var section fmp4.Init
-	for index, current := range tracks {
-		section.Tracks = append(section.Tracks, &fmp4.InitTrack{ID: index + 1, TimeScale: uint32(current.format.timescale), Codec: current.format.codec})
-	}
-	var buffer seekablebuffer.Buffer
-	if err := section.Marshal(&buffer); err != nil {
-		return nil, err
-	}
-	return &segment.Resource{Extension: "mp4", Data: insertAspectRatio(buffer.Bytes(), tracks[0].format.pixelAspectRatio)}, nil
+	// language is an ISO 639 code. An initialization section can state only one of three letters.
+	language string
 }
 
 // marshalFragment returns the moof and mdat boxes of the part that starts at the media time start.

@@ -127,8 +127,8 @@ func (r *rendition) buildVariantEntry(group string, members []*rendition) segmen
 	attributes := fmt.Sprintf(`BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d,CODECS="%s"`, r.bitrates.peak+audioPeak, r.bitrates.average+audioAverage, strings.Join(codecNames, ","))
 	if r.main.isVideo() {
 		attributes += fmt.Sprintf(",RESOLUTION=%dx%d,FRAME-RATE=%.3f", r.mainFormat.width, r.mainFormat.height, computeFrameRate(r.measured.frameDuration))
-		if r.mainFormat.videoRange != "" {
-			attributes += ",VIDEO-RANGE=" + r.mainFormat.videoRange
+		if videoRange := videoRanges[r.mainFormat.color.transfer]; videoRange != "" {
+			attributes += ",VIDEO-RANGE=" + videoRange
 		}
 		// Without the attribute, Shaka Player searches three whole segments for captions, and that time adds to its latency.
 		attributes += fmt.Sprintf(`,CLOSED-CAPTIONS="%s"`, captionGroup)

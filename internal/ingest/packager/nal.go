@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
@@ -51,7 +52,7 @@ func classifyUnit(codec Codec, unit []byte) unitKind {
 	case h264.NALUTypePPS:
 		return unitPPS
 	case h264.NALUTypeSEI:
-		if hasImmediateRecoveryPoint(h264.EmulationPreventionRemove(unit[1:])) {
+		if hasImmediateRecoveryPoint(unit) {
 			return unitRecoveryPoint
 		}
 	}
@@ -66,22 +67,33 @@ func isSEI(codec Codec, unit []byte) bool {
 	return h264.NALUType(unit[0]&0x1f) == h264.NALUTypeSEI
 }
 
-// hasImmediateRecoveryPoint reports whether H.264 SEI messages mark the keyframe of an open GOP: a recovery point
-// with recovery_frame_cnt 0 (section D.2.8). Intra refresh has a greater count.
-func hasImmediateRecoveryPoint(messages cryptobyte.String) bool {
-	const recoveryPointType = 6
-	readNumber := func() (sum int) {
-		for value := uint8(0xff); value == 0xff && messages.ReadUint8(&value); {
-			sum += int(value)
+// listSEIMessages yields the type and the payload of each message of unit, which is not empty, if it is an SEI unit.
+func listSEIMessages(codec Codec, unit []byte) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		if !isSEI(codec, unit) {
+			return
 		}
-		return sum
+		messages := cryptobyte.String(h264.EmulationPreventionRemove(unit))
+		readNumber := func() (sum int) {
+			for value := uint8(0xff); value == 0xff && messages.ReadUint8(&value); {
+				sum += int(value)
+			}
+			return sum
+		}
+		for messages.Skip(1 + convertToBit(codec == CodecH265)); !messages.Empty(); {
+			var payload []byte
+			if messageType := readNumber(); !messages.ReadBytes(&payload, readNumber()) || !yield(messageType, payload) {
+				return
+			}
+		}
 	}
-	for !messages.Empty() {
-		var payload []byte
-		messageType := readNumber()
-		if !messages.ReadBytes(&payload, readNumber()) {
-			return false
-		}
+}
+
+// hasImmediateRecoveryPoint reports whether the H.264 SEI unit marks the keyframe of an open GOP: a recovery point
+// with recovery_frame_cnt 0 (section D.2.8). Intra refresh has a greater count.
+func hasImmediateRecoveryPoint(unit []byte) bool {
+	const recoveryPointType = 6
+	for messageType, payload := range listSEIMessages(CodecH264, unit) {
 		if messageType == recoveryPointType && len(payload) > 0 {
 			return payload[0]&0x80 != 0
 		}

@@ -47,6 +47,10 @@ type frameParser struct {
 	sets            parameterSetTable
 	// prefixUnits holds the parameter sets and SEI messages that arrived without a picture since the last one.
 	prefixUnits [][]byte
+	// hdr holds what the decoder configuration and the keyframes have signalled since the SPS became hdrSPS.
+	// Some encoders send it only once.
+	hdr    hdrMetadata
+	hdrSPS []byte
 	// hasKeyframe is true if nothing was lost since the last keyframe.
 	hasKeyframe bool
 	// captions holds the channels of closed captions that any frame has carried.
@@ -108,6 +112,7 @@ func (p *frameParser) parseVideo(frame Frame, parsed *sample) error {
 			return err
 		}
 		p.config, p.lengthSize = frame.Config, lengthSize
+		p.updateHDRMetadata(units)
 		p.addPrefixUnits(slices.DeleteFunc(units, p.isSEI))
 	}
 	units, err := splitUnits(frame.Data, p.lengthSize)
@@ -130,8 +135,8 @@ func (p *frameParser) parseVideo(frame Frame, parsed *sample) error {
 	delimiterCount := countDelimiters(frame.Codec, units[0])
 	units, p.prefixUnits = slices.Insert(units, delimiterCount, p.prefixUnits...), nil
 	if p.sets.isComplete(frame.Codec) && (hasKind[unitKeyframeSlice] || hasKind[unitRecoveryPoint]) {
-		if p.sets.hasChanged {
-			if p.format, err = parseVideoFormat(frame.Codec, p.sets.newest); err != nil {
+		if p.updateHDRMetadata(units); p.sets.hasChanged || p.format == nil || p.hdr != p.format.hdr {
+			if p.format, err = parseVideoFormat(frame.Codec, p.sets.newest, p.hdr); err != nil {
 				return err
 			}
 		}
@@ -147,6 +152,14 @@ func (p *frameParser) parseVideo(frame Frame, parsed *sample) error {
 		parsed.payload = append(binary.BigEndian.AppendUint32(parsed.payload, uint32(len(unit))), unit...)
 	}
 	return nil
+}
+
+// updateHDRMetadata reads units, whose parameter sets p.sets already holds.
+func (p *frameParser) updateHDRMetadata(units [][]byte) {
+	if sps := p.sets.newest[unitSPS]; !bytes.Equal(sps, p.hdrSPS) {
+		p.hdr, p.hdrSPS = hdrMetadata{}, sps
+	}
+	p.hdr.readUnits(p.codec, units)
 }
 
 func (p *frameParser) isParameterSet(unit []byte) bool { return classifyUnit(p.codec, unit) <= unitPPS }

@@ -63,7 +63,7 @@ func TestH265WithASubLayerLevelIsCarried(t *testing.T) {
 	const flagsOffset = 15
 	payload[flagsOffset] |= 0x40
 	sets[unitSPS] = addEmulationPrevention(slices.Insert(payload, flagsOffset+2, 30))
-	parsed, err := parseVideoFormat(CodecH265, sets)
+	parsed, err := parseVideoFormat(CodecH265, sets, hdrMetadata{})
 	testutil.Must(t, err)
 	if _, err := marshalInit([]fragmentTrack{{format: parsed}}); err != nil || parsed.width != 64 || parsed.codecName != parser.format.codecName {
 		t.Errorf("expected %+v, got %+v and %v", parser.format, parsed, err)

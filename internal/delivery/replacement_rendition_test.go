@@ -60,14 +60,14 @@ func TestRedirectAndResumptionWaitForTheLastListedMSN(t *testing.T) {
 	path := f.join("") + "high/index.m3u8"
 	run.appendRecords(segment.KindGap, 2, "high")
 	redirected := f.start(path, ffmpegRequest).requireHeld()
-	run.appendRecords(segment.KindMedia, 4, "low")
+	run.appendRecords(segment.KindMedia, 6, "low")
 	redirected.finish(302)
 
-	run.appendRecords(segment.KindMedia, 1, "high")
+	run.appendRecords(segment.KindMedia, 3, "high") // Until then, the gaps are recent and the redirect continues.
 	f.start(path, transport.Request{}).finishAfter(0, 200)
 	resumed := f.start(path, ffmpegRequest).requireHeld()
 	run.appendRecords(segment.KindMedia, 1, "high")
-	requireContains(t, resumed.finish(200), "\n108-")
+	requireContains(t, resumed.finish(200), "\n110-")
 }
 
 func TestReconnectingAudioKeepsItsPlaylist(t *testing.T) {

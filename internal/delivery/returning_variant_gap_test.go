@@ -1,12 +1,9 @@
 package delivery
 
 import (
-	"bytes"
-	"fmt"
 	"testing"
 
 	"github.com/segrelay/segrelay/internal/segment"
-	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
@@ -22,9 +19,14 @@ func TestFFmpegGetsNoUnplayedGapWhenItsVariantReturns(t *testing.T) {
 	run.appendRecords(segment.KindGap, 1, "high")
 	run.appendRecords(segment.KindMedia, 1, "high")
 	run.appendRecords(segment.KindMedia, 2, "low")
-	var violation error
-	if response := f.start(path, ffmpeg).finish(0); bytes.Count(response.Body(), []byte("#EXT-X-GAP")) == 3 {
-		violation = fmt.Errorf("MSN 107 is a gap, although low has it:\n%s", response.Body())
-	}
-	testutil.ExpectFailure(t, "N363", violation)
+	f.start(path, ffmpeg).finish(302) // MSN 107 is a gap, and low has it.
+
+	run.appendRecords(segment.KindMedia, 2, "high", "low")
+	f.start(path, ffmpeg).finish(200)
+
+	// A single lost upload does not change the resolution of a recording.
+	run.appendRecords(segment.KindGap, 1, "high")
+	run.appendRecords(segment.KindMedia, 1, "high")
+	run.appendRecords(segment.KindMedia, 2, "low")
+	f.start(path, ffmpeg).finish(200)
 }

@@ -31,6 +31,24 @@ func ComputeGapLevel(window *cache.Window) GapLevel {
 	return NoGap
 }
 
+// HasRecentGapOfRedirect reports whether the run of gaps that made a node redirect viewers up to redirectedMSN, which is 0
+// without a redirect, reaches the position at which a player starts.
+func HasRecentGapOfRedirect(window *cache.Window, redirectedMSN uint64) bool {
+	if redirectedMSN == 0 {
+		return false
+	}
+	startIndex := FindStartIndex(window.Segments)
+	offset := slices.IndexFunc(window.Segments[startIndex:], IsGap)
+	if offset < 0 {
+		return false
+	}
+	firstIndex := startIndex + offset
+	for firstIndex > 0 && IsGap(window.Segments[firstIndex-1]) {
+		firstIndex--
+	}
+	return window.Segments[firstIndex].MSN <= redirectedMSN
+}
+
 // switchingSet identifies the entries of a multivariant playlist among which a player chooses one.
 type switchingSet struct {
 	tag, mediaType, groupID string

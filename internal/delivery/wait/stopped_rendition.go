@@ -18,6 +18,9 @@ import (
 func (s *Stage) divertFromGaps(request *transport.Request, t *inbound.Target, rendition *cache.Rendition, window *cache.Window, now time.Time) (transport.Result, bool) {
 	last := window.Last()
 	isWithdrawn, toleratedLevel := last.IsWithdrawn(), player.GetToleratedGapLevel(request)
+	if ladder.HasRecentGapOfRedirect(window, rendition.RedirectedMSN.Load()) && player.IsSingleVariant(player.IdentifyRecipient(request)) {
+		toleratedLevel = ladder.NoGap // The player may not have loaded that MSN from the replacement yet.
+	}
 	if !isWithdrawn && (ladder.ComputeGapLevel(window) <= toleratedLevel || window.Ended || len(rendition.OpenSegment()) > 0 && toleratedLevel != ladder.NoGap) {
 		return transport.Result{}, false
 	}

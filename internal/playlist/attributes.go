@@ -88,6 +88,12 @@ func (a Attributes) Get(name string) string {
 	return ""
 }
 
+// IsQuoted reports whether the list has the attribute name as a quoted string.
+func (a Attributes) IsQuoted(name string) bool {
+	index := a.findIndex(name)
+	return index >= 0 && a[index].Quoted
+}
+
 // With returns a copy of the list in which attribute replaces the attribute of
 // the same name, or is appended. A quoted value must not contain a quotation
 // mark or a line break, because HLS has no escape syntax.

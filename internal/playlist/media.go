@@ -205,6 +205,12 @@ func (p *mediaParser) moveTagsToHeader() {
 // IsDateRange reports whether the line tag is an EXT-X-DATERANGE tag.
 func IsDateRange(tag string) bool { return strings.HasPrefix(tag, "#EXT-X-DATERANGE:") }
 
+// FormatDateRange returns the EXT-X-DATERANGE line with attributes.
+func FormatDateRange(attributes Attributes) string { return "#EXT-X-DATERANGE:" + attributes.String() }
+
+// DateRangeURIAttributes names the attributes of EXT-X-DATERANGE that hold a URI (appendix D).
+var DateRangeURIAttributes = []string{"X-ASSET-URI", "X-ASSET-LIST", "X-URI"}
+
 // IsAdMarker reports whether the line tag starts, continues or ends an ad break.
 func IsAdMarker(tag string) bool {
 	name, _ := SplitTag(tag)

@@ -1,10 +1,10 @@
 package sequencer
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/playlist"
@@ -12,176 +12,252 @@ import (
 )
 
 const (
-	// maxOpenDateRangeCount bounds the date ranges that one record carries forward. The newest stay.
-	maxOpenDateRangeCount = 32
-	maxDateRangeSize      = 8 << 10
-	// maxKnownDateRangeCount bounds the date ranges that a track remembers.
-	maxKnownDateRangeCount = 512
-	// maxDateRangeDuration stands for the duration of a range with END-ON-NEXT.
-	maxDateRangeDuration = 7 * 24 * time.Hour
-	// maxCueSkew bounds the difference between the dates that a writer and its standby give one cue.
-	maxCueSkew = 3 * time.Second
+	// maxListedDateRangeBytes bounds the date ranges of one record, and so what they add to each playlist.
+	maxListedDateRangeBytes = 64 << 10
+	// maxEndedDateRangeCount bounds the ranges that stay listed only because the encoder still lists them.
+	maxEndedDateRangeCount = 32
+	// MaxAnnouncedDateRangeCount bounds the tags that an input reads from a playlist.
+	MaxAnnouncedDateRangeCount = 2048
+	maxKnownDateRangeCount     = 2 * MaxAnnouncedDateRangeCount
+	maxSourceLineCount         = 8
 )
 
-// ValidateDateRange checks an EXT-X-DATERANGE line. The sequencer omits a line that fails.
-func ValidateDateRange(line string) error {
-	_, err := parseDateRange(line)
-	return err
-}
-
-// TimedDateRange is an EXT-X-DATERANGE tag whose START-DATE is given as a media time.
-type TimedDateRange struct {
-	Start time.Duration
-	// Attributes lacks START-DATE.
-	Attributes playlist.Attributes
-}
-
-// listDateRanges returns the EXT-X-DATERANGE lines that m announces. Its run has a date origin.
-func (m *Media) listDateRanges() []string {
-	lines := slices.Clone(m.DateRanges)
-	for _, timed := range m.TimedDateRanges {
-		lines = append(lines, "#EXT-X-DATERANGE:"+timed.Attributes.WithQuoted("START-DATE", playlist.FormatDateTime(m.Run.dateOrigin.Add(timed.Start))).String())
-	}
-	return lines
-}
-
-// dateRange is one EXT-X-DATERANGE line.
-type dateRange struct {
-	line       string // as the encoder wrote it
-	attributes playlist.Attributes
-	start, end time.Time // zero without START-DATE; equal without a duration
-	// publishedID differs from ID if a restarted encoder reused ID for another range.
-	publishedID string
-	// publishedStart, if not empty, replaces START-DATE: it is that of the earlier writer's range for the same cue.
-	publishedStart string
-	// isRestored marks a range of an earlier writer, and isDuplicate one that repeats its cue and so is not published.
-	isRestored, isDuplicate bool
-	// lastMSN is the last record to which the range applied.
-	lastMSN uint64
-}
-
-func parseDateRange(line string) (*dateRange, error) {
-	if len(line) > maxDateRangeSize {
-		return nil, fmt.Errorf("EXT-X-DATERANGE of %d bytes exceeds the limit of %d", len(line), maxDateRangeSize)
-	}
-	_, list := playlist.SplitTag(line)
-	attributes, err := playlist.ParseAttributes(list)
-	if err != nil {
-		return nil, fmt.Errorf("EXT-X-DATERANGE: %w", err)
-	}
-	if !attributes.Has("ID") {
-		return nil, errors.New("EXT-X-DATERANGE: attribute ID is missing")
-	}
-	// A value that cannot be parsed passes through, and only does not extend the range.
-	parsed := &dateRange{line: line, attributes: attributes, publishedID: attributes.Get("ID")}
-	parsed.start, _ = playlist.ParseDateTime(attributes.Get("START-DATE"))
-	parsed.end, _ = playlist.ParseDateTime(attributes.Get("END-DATE"))
-	parsed.end = getLaterTime(parsed.start, parsed.end)
-	for _, name := range []string{"DURATION", "PLANNED-DURATION"} {
-		if seconds, err := strconv.ParseFloat(attributes.Get(name), 64); err == nil && seconds > 0 {
-			parsed.end = getLaterTime(parsed.end, parsed.start.Add(time.Duration(min(seconds, maxDateRangeDuration.Seconds())*1e9)))
-		}
-	}
-	if attributes.Get("END-ON-NEXT") == "YES" {
-		parsed.end = parsed.start.Add(maxDateRangeDuration)
-	}
-	return parsed, nil
-}
-
-func (r *dateRange) formatLine() string {
-	if r.publishedID == r.attributes.Get("ID") && r.publishedStart == "" {
-		return r.line
-	}
-	attributes := r.attributes.WithQuoted("ID", r.publishedID)
-	if r.publishedStart != "" {
-		attributes = attributes.WithQuoted("START-DATE", r.publishedStart)
-	}
-	return "#EXT-X-DATERANGE:" + attributes.String()
-}
-
-// hasSameCue reports whether r and other announce one SCTE-35 message, as two encoders of one source do.
-func (r *dateRange) hasSameCue(other *dateRange) bool {
-	listSections := func(attributes playlist.Attributes) [3]string {
-		return [3]string{attributes.Get("SCTE35-OUT"), attributes.Get("SCTE35-IN"), attributes.Get("SCTE35-CMD")}
-	}
-	sections := listSections(r.attributes)
-	return sections != [3]string{} && sections == listSections(other.attributes) && r.start.Sub(other.start).Abs() < maxCueSkew
-}
-
-// dateRangeTracker publishes each date range of a track once, and carries it
-// forward while it applies, because the segment that it came with leaves the
-// window before the range ends (HLS section 6.2.2).
+// dateRangeTracker holds the date ranges of a track. Each record lists those that a viewer who starts there needs: new tags in
+// its Tags, and the others in its OpenDateRanges, because the segment that a tag came with leaves the window before the range
+// ends (HLS section 6.2.2). See journal/design/ingest/date-ranges.md.
 type dateRangeTracker struct {
-	knownRanges []*dateRange // oldest first
+	ranges []*dateRange // oldest first
+	// rangesByLine indexes ranges by their sourceLines.
+	rangesByLine map[string]*dateRange
+	problems     []string
 }
 
 // restore remembers the ranges of the record that an earlier writer sealed last.
 func (t *dateRangeTracker) restore(head *segment.Record) {
-	var restored []*dateRange
+	*t = dateRangeTracker{}
 	for _, line := range slices.Concat(head.OpenDateRanges, head.Tags) {
 		if playlist.IsDateRange(line) {
-			if added := t.add(line, head.MSN); added != nil {
-				restored = append(restored, added)
-			}
+			t.readTag(announcement{line: line})
 		}
 	}
-	for _, added := range restored {
-		added.isRestored = true
+	for _, restored := range t.ranges {
+		restored.sourceID, restored.listedCount, restored.lastMSN = "", len(restored.lines), head.MSN
+		restored.isAnnounced, restored.hasNewTag = true, false
 	}
+	t.problems = nil
 }
 
-// annotate sets record.Tags and record.OpenDateRanges. tags are the segment's own
-// tags, and listed the date ranges that the encoder's playlist had up to the segment.
-func (t *dateRangeTracker) annotate(record *segment.Record, tags, listed []string) {
-	earlier := slices.Clone(t.knownRanges)
-	foreign := slices.DeleteFunc(slices.Clone(listed), func(line string) bool { return slices.Contains(tags, line) })
-	for _, tag := range slices.Concat(foreign, tags) {
-		if !playlist.IsDateRange(tag) {
-			record.Tags = append(record.Tags, tag)
-		} else if added := t.add(tag, record.MSN); added != nil {
-			record.Tags = append(record.Tags, added.formatLine())
+// annotate sets record.Tags and record.OpenDateRanges, and returns the problems to report. tags are the segment's own tags.
+// Unless record is a gap, announced holds all date ranges that the encoder's playlist had up to the segment.
+func (t *dateRangeTracker) annotate(record *segment.Record, tags []string, announced []announcement) (problems []string) {
+	for _, known := range t.ranges {
+		known.isAnnounced = known.isAnnounced && record.Kind == segment.KindGap
+	}
+	for _, next := range announced {
+		t.readTag(next)
+	}
+	owners := make([]*dateRange, len(tags))
+	for index, line := range tags {
+		if playlist.IsDateRange(line) {
+			owners[index] = t.readTag(announcement{line: line})
 		}
 	}
-	for _, knownRange := range earlier {
-		if knownRange.end.After(record.ProgramDateTime) || slices.Contains(listed, knownRange.line) {
-			knownRange.lastMSN = record.MSN
-			if !knownRange.isDuplicate {
-				record.OpenDateRanges = append(record.OpenDateRanges, knownRange.formatLine())
-			}
+	t.forgetRanges(record)
+	newLines := t.listRanges(record)
+	for _, known := range t.ranges {
+		if !slices.Contains(owners, known) {
+			record.Tags = append(record.Tags, newLines[known]...)
 		}
 	}
-	record.OpenDateRanges = record.OpenDateRanges[max(0, len(record.OpenDateRanges)-maxOpenDateRangeCount):]
-	t.knownRanges = slices.DeleteFunc(t.knownRanges, func(knownRange *dateRange) bool { return knownRange.lastMSN+historyLength < record.MSN })
-	t.knownRanges = slices.Delete(t.knownRanges, 0, max(0, len(t.knownRanges)-maxKnownDateRangeCount))
+	for index, line := range tags { // The segment's own tags keep their order.
+		if !playlist.IsDateRange(line) {
+			record.Tags = append(record.Tags, line)
+		}
+		record.Tags = append(record.Tags, newLines[owners[index]]...)
+		delete(newLines, owners[index])
+	}
+	problems, t.problems = t.problems, nil
+	return problems
 }
 
-// add remembers line and returns its range, or returns nil if it is already known.
-func (t *dateRangeTracker) add(line string, msn uint64) *dateRange {
-	added, err := parseDateRange(line)
-	if err != nil || slices.ContainsFunc(t.knownRanges, func(knownRange *dateRange) bool { return knownRange.line == line }) {
+func (t *dateRangeTracker) reportProblem(subject *dateRange, format string, arguments ...any) {
+	t.problems = append(t.problems, fmt.Sprintf("date range %.100q ", subject.union.Get("ID"))+fmt.Sprintf(format, arguments...))
+}
+
+// readTag applies next to its range, and returns that, or nil if next is invalid.
+func (t *dateRangeTracker) readTag(next announcement) *dateRange {
+	if known := t.rangesByLine[next.line]; known != nil {
+		if known.isAnnounced = true; known.sourceID == "" {
+			known.sourceID = known.union.Get("ID")
+		}
+		return known
+	}
+	tag, err := parseDateRangeTag(next.line)
+	if err != nil {
 		return nil
 	}
-	id := added.attributes.Get("ID")
-	for _, knownRange := range t.knownRanges {
-		isSameRange := added.start.IsZero() || added.start.Equal(knownRange.start)
-		switch {
-		case knownRange.attributes.Get("ID") == id && isSameRange:
-			added.publishedID, added.publishedStart = knownRange.publishedID, knownRange.publishedStart
-		case knownRange.isRestored && knownRange.hasSameCue(added):
-			added.publishedID, added.publishedStart, added.isDuplicate = knownRange.publishedID, knownRange.attributes.Get("START-DATE"), true
-		case knownRange.attributes.Get("ID") == id && !knownRange.start.IsZero():
-			// Tags with one ID must not contradict each other (HLS section 4.4.5.1).
-			added.publishedID = id + "-" + strconv.FormatInt(added.start.UnixMilli(), 10)
-		}
-		if knownRange.attributes.Has("END-ON-NEXT") && knownRange.attributes.Get("CLASS") == added.attributes.Get("CLASS") &&
-			added.start.After(knownRange.start) && added.start.Before(knownRange.end) {
-			knownRange.end = added.start
+	line, start := next.line, tag.getDate("START-DATE")
+	owner := t.findRange(tag, start)
+	if owner == nil && tag.Has("SCTE35-IN") && !tag.Has("SCTE35-OUT") {
+		if owner, tag = t.endBreak(tag, start, next.breakIDPrefix); owner != nil {
+			line = playlist.FormatDateRange(tag.Attributes)
 		}
 	}
-	added.lastMSN = msn
-	t.knownRanges = append(t.knownRanges, added)
-	if added.isDuplicate {
-		return nil
+	if owner == nil {
+		owner = t.addRange(tag, start)
 	}
+	isInherited := owner.sourceID == ""
+	if isInherited {
+		owner.sourceID, owner.sourceStart = tag.Get("ID"), start
+	}
+	if owner.countBytes() > maxDateRangeSize {
+		t.reportProblem(owner, "gets no further tag: its tags exceed the limit of %d bytes", maxDateRangeSize)
+	} else if changedNames := owner.addTag(tag, line); len(changedNames) > 0 && !isInherited && next.breakIDPrefix == "" {
+		t.reportProblem(owner, "keeps its first value of %.200s, which HLS forbids to change: give a new range a new ID", strings.Join(changedNames, " and "))
+	}
+	if name := tag.findRelativeURI(); name != "" {
+		t.reportProblem(owner, "has a relative %s, which players will request from an edge in vain: write an absolute URI", name)
+	}
+	if len(owner.sourceLines) == maxSourceLineCount {
+		delete(t.rangesByLine, owner.sourceLines[0])
+	}
+	if t.rangesByLine == nil {
+		t.rangesByLine = map[string]*dateRange{}
+	}
+	t.rangesByLine[next.line], owner.sourceLines, owner.isAnnounced = owner, appendBounded(owner.sourceLines, next.line, maxSourceLineCount), true
+	return owner
+}
+
+// formatDistinctID returns the ID of a range that starts at start, if a restarted encoder has used id before.
+func formatDistinctID(id string, start time.Time) string {
+	return id + "-" + strconv.FormatInt(start.UnixMilli(), 10)
+}
+
+// findRange returns the range that tag, whose START-DATE is start, belongs to, or nil.
+func (t *dateRangeTracker) findRange(tag dateRangeTag, start time.Time) *dateRange {
+	id := tag.Get("ID")
+	for _, known := range slices.Backward(t.ranges) {
+		if known.sourceID == id && (start.IsZero() || known.sourceStart.IsZero() || start.Equal(known.sourceStart)) {
+			return known
+		}
+	}
+	// A standby's encoder has its own clock, and may have its own IDs. An equal ID is the better evidence.
+	var sameCue *dateRange
+	for _, known := range t.ranges {
+		if isNear := start.IsZero() || known.start.Sub(start).Abs() < maxCueSkew; known.sourceID != "" || !isNear {
+			continue
+		}
+		if knownID := known.union.Get("ID"); knownID == id || knownID == formatDistinctID(id, known.start) {
+			return known
+		} else if sameCue == nil && known.union.hasSameCue(tag) {
+			sameCue = known
+		}
+	}
+	return sameCue
+}
+
+// endBreak finds the ad break that tag ends although its ID is unknown. If the publisher wrote tag, which idPrefix shows, it returns
+// that break and the tag to add to it. An encoder's own tag stays a range of its own, and the break only stops applying.
+func (t *dateRangeTracker) endBreak(tag dateRangeTag, start time.Time, idPrefix string) (*dateRange, dateRangeTag) {
+	end, isStated := tag.findEnd(start)
+	if !isStated {
+		end = start
+	} else if idPrefix == "" {
+		return nil, tag // It describes a whole break by itself.
+	}
+	for _, known := range slices.Backward(t.ranges) {
+		if !known.union.Has("SCTE35-OUT") || !known.start.Before(end) || !strings.HasPrefix(known.union.Get("ID"), idPrefix) {
+			continue
+		}
+		knownEnd, _ := known.computeEnd()
+		isRepeated := known.union.hasSameCue(tag) && knownEnd.Sub(end).Abs() < maxCueSkew
+		if isOpen := known.isOpenBreak(end); idPrefix == "" && isOpen {
+			known.successorStart = end
+		} else if idPrefix != "" && (isOpen || isRepeated) {
+			duration := playlist.Attribute{Name: "DURATION", Value: fmt.Sprintf("%.3f", end.Sub(known.start).Seconds())}
+			return known, dateRangeTag{tag.With(duration)}
+		}
+		break // An older break that is still open has lost its own end.
+	}
+	return nil, tag
+}
+
+// addRange returns a new range, without tags, for tag.
+func (t *dateRangeTracker) addRange(tag dateRangeTag, start time.Time) *dateRange {
+	id := tag.Get("ID")
+	added := &dateRange{start: start, sourceID: id, sourceStart: start}
+	endAtSuccessor := func(earlier *dateRange, attributes dateRangeTag, laterStart time.Time) {
+		isSooner := earlier.successorStart.IsZero() || laterStart.Before(earlier.successorStart)
+		if attributes.Has("END-ON-NEXT") && laterStart.After(earlier.start) && isSooner {
+			earlier.successorStart = laterStart
+		}
+	}
+	for _, known := range t.ranges {
+		if known.sourceID == id || known.union.Get("ID") == id {
+			added.union.Attributes = playlist.Attributes{}.WithQuoted("ID", formatDistinctID(id, start))
+		}
+		if known.union.Get("CLASS") == tag.Get("CLASS") {
+			endAtSuccessor(known, known.union, start)
+			endAtSuccessor(added, tag, known.start)
+		}
+	}
+	t.ranges = append(t.ranges, added)
 	return added
+}
+
+// forgetRanges removes the ranges that no playlist lists any more and no tag can extend, and the oldest above the limit.
+func (t *dateRangeTracker) forgetRanges(record *segment.Record) {
+	excessCount := len(t.ranges) - maxKnownDateRangeCount
+	t.ranges = slices.DeleteFunc(t.ranges, func(known *dateRange) bool {
+		applies := known.appliesFrom(record.ProgramDateTime)
+		if applies || known.isAnnounced || known.isOpenBreak(record.ProgramDateTime) {
+			known.lastMSN = record.MSN
+		}
+		if isEvicted := excessCount > 0 && !known.isAnnounced; !isEvicted && known.lastMSN+historyLength >= record.MSN {
+			return false
+		}
+		if excessCount--; applies {
+			t.reportProblem(known, "is no longer listed: a rendition has more than %d date ranges", maxKnownDateRangeCount)
+		}
+		for _, line := range known.sourceLines {
+			delete(t.rangesByLine, line)
+		}
+		return true
+	})
+}
+
+// listRanges sets record.OpenDateRanges, and returns the lines of each range that the previous record lacked. If the ranges
+// exceed the limit, those that start last wait until earlier ones have ended.
+func (t *dateRangeTracker) listRanges(record *segment.Record) (newLines map[*dateRange][]string) {
+	var applying, ended []*dateRange
+	for _, known := range t.ranges {
+		if known.appliesFrom(record.ProgramDateTime) {
+			applying = append(applying, known)
+		} else if known.hasNewTag || known.isAnnounced && known.listedCount > 0 {
+			ended = append(ended, known)
+		}
+	}
+	slices.SortStableFunc(applying, func(a, b *dateRange) int { return a.start.Compare(b.start) })
+	slices.SortStableFunc(ended, func(a, b *dateRange) int { return b.start.Compare(a.start) })
+	remainingBytes, isListed := maxListedDateRangeBytes, map[*dateRange]bool{}
+	for index, known := range slices.Concat(applying, ended) {
+		switch endedIndex := index - len(applying); {
+		case endedIndex >= maxEndedDateRangeCount && !known.hasNewTag:
+		case known.countBytes() <= remainingBytes:
+			remainingBytes, isListed[known] = remainingBytes-known.countBytes(), true
+		case endedIndex < 0 && known.start.Before(getEndDate(record)) && !known.isOmissionReported:
+			known.isOmissionReported = true
+			t.reportProblem(known, "has started and is not listed: the ranges in progress exceed the limit of %d bytes", maxListedDateRangeBytes)
+		}
+	}
+	newLines = map[*dateRange][]string{}
+	for _, known := range t.ranges {
+		if known.hasNewTag = false; !isListed[known] {
+			known.listedCount = 0
+			continue
+		}
+		record.OpenDateRanges = append(record.OpenDateRanges, known.lines[:known.listedCount]...)
+		newLines[known], known.listedCount = known.lines[known.listedCount:], len(known.lines)
+	}
+	return newLines
 }

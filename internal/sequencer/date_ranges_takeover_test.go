@@ -14,8 +14,8 @@ func TestStandbyContinuesTheWritersAdBreak(t *testing.T) {
 	var tracker dateRangeTracker
 	tracker.restore(&segment.Record{OpenDateRanges: []string{writer + "SCTE35-OUT=0x01"}})
 	var first, second segment.Record
-	tracker.annotate(&first, nil, []string{standby + "SCTE35-OUT=0x01"})
-	tracker.annotate(&second, nil, []string{standby + "SCTE35-OUT=0x01", standby + "SCTE35-IN=0x02", nextBreak})
+	tracker.annotate(&first, nil, announceLines(standby+"SCTE35-OUT=0x01"))
+	tracker.annotate(&second, nil, announceLines(standby+"SCTE35-OUT=0x01", standby+"SCTE35-IN=0x02", nextBreak))
 	if len(first.Tags) > 0 || !slices.Equal(second.OpenDateRanges, []string{writer + "SCTE35-OUT=0x01"}) {
 		t.Errorf("expected only the writer's range, got %q and %q", first.Tags, second.OpenDateRanges)
 	}

@@ -25,7 +25,7 @@ func TestOnlyANewBroadcastReturnsToTheClockAfterMediaFasterThanRealTime(t *testi
 		}
 		attributes, err := playlist.ParseAttributes(`ID="break",DURATION=30`)
 		testutil.Must(t, err)
-		last := appendSegment(59*time.Second, TimedDateRange{59 * time.Second, attributes})
+		last := appendSegment(59*time.Second, TimedDateRange{Start: 59 * time.Second, Attributes: attributes})
 		expectedDate, expectedRangeCount := getEndDate(&last.Record), 1
 		if f.now = f.now.Add(time.Second); hasEnded {
 			f.RequestEnd(f.now)

@@ -103,13 +103,17 @@ func (s *Sequencer) appendDraft(owner *track, record segment.Record, media *Medi
 	}
 	if record.Kind != segment.KindEnd {
 		record.TargetDuration, record.Multivariant = s.updateTargetDuration(owner), s.multivariant
-		if owner.head != nil && !owner.isOpen() && record.ProgramDateTime.Before(owner.head.ProgramDateTime) {
-			owner.dateRanges = dateRangeTracker{} // The previous broadcast's ranges would apply again.
+		if owner.head != nil && !owner.isOpen() {
+			owner.dateRanges = dateRangeTracker{} // They belong to the previous broadcast.
 		}
-		owner.dateRanges.annotate(&record, slices.Concat(owner.carriedTags, media.Tags), media.listDateRanges())
+		if media.Part == 0 { // A segment has the tags of its first part.
+			for _, problem := range owner.dateRanges.annotate(&record, slices.Concat(owner.carriedTags, media.Tags), media.listDateRanges()) {
+				s.ReportProblem("rendition %s: %s", owner.name, problem)
+			}
+			owner.carriedTags = nil
+		}
 		s.switchHoldBack = cmp.Or(s.switchHoldBack, media.SwitchHoldBack)
 		record.SwitchHoldBack = s.switchHoldBack
-		owner.carriedTags = nil
 	}
 	if owner.head != nil {
 		record.InheritDeclaration(owner.head)

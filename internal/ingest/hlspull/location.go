@@ -31,8 +31,31 @@ func newWindow(media *playlist.Media, base *url.URL) (*window, error) {
 			}
 		}
 	}
+	for _, entry := range media.Entries {
+		resolveAssetURIs(entry.Tags, base)
+	}
+	resolveAssetURIs(media.TrailingTags, base) // media.Open shares them.
 	ranges, err := hlspush.TakeByteRanges(media)
 	return &window{media, base, ranges}, err
+}
+
+// resolveAssetURIs makes the URIs of the date ranges among tags absolute, without the credentials of base. Players
+// request an interstitial themselves, and would look for a relative one at the edge.
+func resolveAssetURIs(tags []string, base *url.URL) {
+	publicBase := url.URL{Scheme: base.Scheme, Host: base.Host, Path: base.Path, RawPath: base.RawPath}
+	for index, tag := range tags {
+		if !playlist.IsDateRange(tag) {
+			continue
+		}
+		_, list := playlist.SplitTag(tag)
+		attributes, _ := playlist.ParseAttributes(list) // hlspush.DescribeMedia reports the error.
+		for _, name := range playlist.DateRangeURIAttributes {
+			if uri := attributes.Get(name); uri != "" && !isAbsoluteURI(uri) {
+				attributes = attributes.WithQuoted(name, resolveURI(&publicBase, uri).String())
+				tags[index] = playlist.FormatDateRange(attributes)
+			}
+		}
+	}
 }
 
 func (w *window) locatePart(listed playlist.Part) location {

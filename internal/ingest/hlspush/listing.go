@@ -17,8 +17,8 @@ const (
 	maxListedCount = 128
 	// maxTagBytes bounds the pass-through tags of one segment, and of the playlist's header.
 	maxTagBytes = 16 << 10
-	// maxDateRangeCount is the number of newest date ranges that are read from a playlist.
-	maxDateRangeCount = 32
+	// maxDateRangeCount is the number of last EXT-X-DATERANGE tags that are read from a playlist.
+	maxDateRangeCount = sequencer.MaxAnnouncedDateRangeCount
 	// maxSegmentDuration bounds EXTINF and EXT-X-TARGETDURATION.
 	maxSegmentDuration = 2 * time.Minute
 )
@@ -154,7 +154,7 @@ func newListing(media *playlist.Media, base uriResolver) (*listing, error) {
 		if earlier, isListed := indexByPath[listed.getPath()]; isListed {
 			listed.isListedTwice, result.entries[earlier].isListedTwice = true, true
 		}
-		listed.dateRanges, indexByPath[listed.getPath()] = slices.Clone(dateRanges), len(result.entries)
+		listed.dateRanges, indexByPath[listed.getPath()] = slices.Clip(dateRanges), len(result.entries)
 		result.entries = append(result.entries, listed)
 	}
 	return result, nil

@@ -36,6 +36,11 @@ type cueEvent struct {
 	dateRange       sequencer.TimedDateRange
 }
 
+// hasElapsed reports whether e starts a break whose planned duration has passed at mediaTime.
+func (e cueEvent) hasElapsed(mediaTime time.Duration) bool {
+	return e.Action == scte35.ActionOut && e.Duration > 0 && mediaTime >= e.time+e.Duration
+}
+
 // cueList turns events into date ranges (HLS section 4.4.5.1.1).
 type cueList struct {
 	announced, openBreaks []cueEvent
@@ -46,8 +51,7 @@ type cueList struct {
 // repeatsState reports whether added has the very bytes that started a break which still lasts, or that ended the last one.
 func (l *cueList) repeatsState(added cueEvent) bool {
 	return slices.ContainsFunc(slices.Concat(l.openBreaks, l.returns), func(other cueEvent) bool {
-		hasElapsed := other.Action == scte35.ActionOut && other.Duration > 0 && added.time >= other.time+other.Duration
-		return other.Event == added.Event && bytes.Equal(other.section, added.section) && !hasElapsed
+		return other.Event == added.Event && bytes.Equal(other.section, added.section) && !other.hasElapsed(added.time)
 	})
 }
 
@@ -101,12 +105,19 @@ func (l *cueList) addEvent(added cueEvent, present time.Duration) {
 	}) {
 		return
 	}
-	start, durationName, duration := added, "PLANNED-DURATION", added.Duration
+	start, durationName, duration, breakIDPrefix := added, "PLANNED-DURATION", added.Duration, ""
 	switch added.Action {
 	case scte35.ActionOut:
-		l.openBreaks, l.returns = appendBounded(slices.DeleteFunc(l.openBreaks, hasSameID), added, maxCueCount), nil
+		l.openBreaks = slices.DeleteFunc(l.openBreaks, func(other cueEvent) bool {
+			return hasSameID(other) || other.SegmentationType == added.SegmentationType && other.hasElapsed(added.time)
+		})
+		l.openBreaks, l.returns = appendBounded(l.openBreaks, added, maxCueCount), nil
 	case scte35.ActionIn:
 		l.returns = appendBounded(l.returns, added, maxCueCount)
+		breakIDPrefix = fmt.Sprintf("scte35-%s-%d-", scte35.ActionOut, added.SegmentationType)
+		if added.SegmentationType != 0 {
+			breakIDPrefix += fmt.Sprintf("%d-", added.ID)
+		}
 		index := slices.IndexFunc(l.openBreaks, hasSameID)
 		if last := len(l.openBreaks) - 1; index < 0 && last >= 0 && added.SegmentationType == 0 && l.openBreaks[last].SegmentationType == 0 {
 			index = last // Many encoders give the splice_insert that ends a break an ID of its own.
@@ -123,7 +134,7 @@ func (l *cueList) addEvent(added cueEvent, present time.Duration) {
 		attributes = attributes.With(playlist.Attribute{Name: durationName, Value: fmt.Sprintf("%.3f", duration.Seconds())})
 	}
 	attributes = attributes.With(playlist.Attribute{Name: "SCTE35-" + string(added.Action), Value: fmt.Sprintf("0x%X", added.section)})
-	added.dateRange = sequencer.TimedDateRange{Start: start.time, Attributes: attributes}
+	added.dateRange = sequencer.TimedDateRange{Start: start.time, Attributes: attributes, BreakIDPrefix: breakIDPrefix}
 	l.announced = appendBounded(l.announced, added, maxCueCount)
 }
 

@@ -165,6 +165,7 @@ func TestEachRouteRequiresItsRole(t *testing.T) {
 		"POST " + peerConsentPath + "final":        "origin-2",
 		"GET " + peerSegmentsPath + "final/720p/1": "origin-2",
 		"GET /v1/heads/final":                      "origin-2 shield edge",
+		"GET /v1/heads/final?fence=%7B%7D":         "origin-2",
 		"GET /v1/inventory":                        "origin-2 shield edge",
 		"GET /v1/held/final/720p/1":                "origin-2 shield edge",
 		"GET /v1/segments/final/720p/1":            "origin-2 shield edge",

@@ -30,14 +30,12 @@ func (c *consultation) hasAllConsents() bool { return len(c.consents) == c.peerC
 // decideClaim performs the steps that package replica describes at ClaimSurveyTimeout.
 func (o *Origin) decideClaim(ctx context.Context, stream string, claim replication.Claim) (response replication.ClaimResponse) {
 	claim.IsWriterUnreachable = o.checkWriterUnreachable(ctx, stream, claim)
-	var needsEarlySurvey bool
 	o.update(func(now time.Time) {
 		claim.Deficit = claim.Deficit.AddDelay(o.clocks.measureDelay(claim.Epoch.Publisher, claim.SentAt, now))
 		response, claim = o.replica.BeginClaim(stream, claim, now), o.replica.BuildConsentRequest(stream, claim, now)
-		needsEarlySurvey = o.replica.NeedsEarlySurvey(stream, response, now)
 	})
-	if needsEarlySurvey {
-		go o.surveyHeads(o.ctx, stream, nil, hasCompleteFirstTier)
+	if delay, isDue := replica.GetEarlySurveyDelay(response); isDue {
+		time.AfterFunc(delay, func() { o.surveyEarly(stream) })
 	}
 	if response.Refusal != "" {
 		return response
@@ -72,8 +70,14 @@ func (o *Origin) decideClaim(ctx context.Context, stream string, claim replicati
 	return o.completeGrant(ctx, stream, claim, first)
 }
 
-func hasCompleteFirstTier(tiers []replica.TierHeads) bool {
-	return len(tiers[0].Answers) == tiers[0].NodeCount
+// surveyEarly finds the hung nodes that a takeover of stream would otherwise wait for.
+func (o *Origin) surveyEarly(stream string) {
+	o.mu.Lock()
+	isNeeded := o.replica.NeedsEarlySurvey(stream, time.Now())
+	o.mu.Unlock()
+	if isNeeded {
+		o.surveyHeads(o.ctx, stream, nil, func(tiers []replica.TierHeads) bool { return len(tiers[0].Answers) == tiers[0].NodeCount })
+	}
 }
 
 // consultNeighbors asks the other origins for their consent, and the tier below for its inventories. While a consent is missing, it
@@ -133,7 +137,7 @@ func (o *Origin) consultNeighbors(ctx context.Context, stream string, claim repl
 		if !needsSurvey || ctx.Err() != nil {
 			break
 		}
-		tiers := o.surveyHeads(ctx, stream, nil, hasCompleteFirstTier)
+		tiers := o.surveyHeads(ctx, stream, nil, func(tiers []replica.TierHeads) bool { return tiers[0].AwaitedCount == 0 })
 		for name, endRequest := range endRequests {
 			if len(tiers) > 0 && tiers[0].Answers[name].Uptime == 0 {
 				endRequest()

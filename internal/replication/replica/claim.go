@@ -11,7 +11,7 @@ import (
 // An origin handles a publisher's claim in these steps, and stops at the first refusal:
 //
 //  1. If MayWriterBeUnreachable: ask the tier below for its heads, and call IsWriterUnreachable and IsInMinority.
-//     Then BeginClaim, NeedsEarlySurvey and BuildConsentRequest.
+//     Then BeginClaim and BuildConsentRequest. After a refusal, see GetEarlySurveyDelay.
 //  2. In parallel: ask each peer origin to AcceptClaim, for at most GetConsentTimeout, and ask the tier below what it holds,
 //     for at most ClaimSurveyTimeout. Pass the answers to ObserveInventory and ObservePosition. Stop once AreConsentsSufficient.
 //     Every WitnessDelay without a consent, survey the tree, and stop if ObserveWitnesses is true. That skips the checks of step 3.

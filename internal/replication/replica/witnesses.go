@@ -18,6 +18,9 @@ import (
 // WitnessDelay is how long a claim waits for its peer's consent before it asks the tier below, and between two such surveys.
 const WitnessDelay = 100 * time.Millisecond
 
+// earlySurveyLead is the time before the end of a lease at which a survey starts. A punctual writer has at least 1 s left.
+const earlySurveyLead = 900 * time.Millisecond
+
 // witnessedEnds holds the furthest that the tier below has held each rendition since since.
 type witnessedEnds struct {
 	ends  map[string]cache.End
@@ -79,13 +82,18 @@ func (r *Replica) BuildFence(streamName string, epoch segment.Epoch) *cache.Fenc
 	return fence
 }
 
-// NeedsEarlySurvey reports whether the owner should survey the tree now, although refusal shows that the lease has not expired: the
-// writer and a peer are both overdue. The claim that follows the expiry then need not wait for the nodes that hang with them.
-func (r *Replica) NeedsEarlySurvey(streamName string, refusal replication.ClaimResponse, now time.Time) bool {
-	// A claim arrives every 500 ms, and a punctual writer has at least 1 s left.
-	const maxRemaining = 950 * time.Millisecond
+// GetEarlySurveyDelay returns when the owner calls NeedsEarlySurvey after refusal. isDue is false if another claim arrives before that.
+func GetEarlySurveyDelay(refusal replication.ClaimResponse) (delay time.Duration, isDue bool) {
+	const maxClaimInterval = 500 * time.Millisecond
+	delay = max(refusal.SilentAfter-earlySurveyLead, 0)
+	return delay, refusal.RetryAfter > 0 && delay < maxClaimInterval
+}
+
+// NeedsEarlySurvey reports whether the owner should survey the tree now, although the lease has not expired: the writer and a peer
+// are both overdue. The claim that follows the expiry then need not wait for the nodes that hang with them.
+func (r *Replica) NeedsEarlySurvey(streamName string, now time.Time) bool {
 	stream := r.streams[streamName]
-	if refusal.RetryAfter == 0 || refusal.SilentAfter > maxRemaining || now.Sub(stream.surveyedAt) < 2*maxRemaining {
+	if stream == nil || stream.lease.GetSilenceDeadline().Sub(now) > earlySurveyLead || now.Sub(stream.surveyedAt) < 2*earlySurveyLead {
 		return false
 	}
 	for _, updatedAt := range r.peerUpdatedAt {

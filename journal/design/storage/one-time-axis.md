@@ -56,7 +56,7 @@ Another encoder's pictures cannot follow the writer's, so the standby must send 
 Shaka Player then still froze for 0.3 s, and all players lost 0.6 s of buffer, when the writer stopped exactly between two segments. The guess was the wait for a backlog. The cause was that relays applied `Continues` to later parts,
 which lacked the period, and so refused them until their segment was complete. The model test had checked only first parts.
 
-What remains: a browser shows one of the hidden pictures for one frame in about half of the takeovers, as it does without a lock. A part may end between a picture and the B-frames before it. Those are then in the right place by their timestamps,
+What remains: a browser shows one of the hidden pictures for one frame in about a third of the takeovers, as it does without a lock. A part may end between a picture and the B-frames before it. Those are then in the right place by their timestamps,
 but ffmpeg outputs them late. Pushed parts cannot be rewritten, so they need a keyframe at the cut.
 
 ## Results
@@ -66,3 +66,11 @@ Over RTMP, SRT, fMP4, and HLS with MPEG-TS and with fMP4, each of about 250 pict
 
 `TestTakeoverBetweenLockedEncodersHasEveryFrameOnce` draws ladders, B-frames, unequal keyframes and a separate last upload for each rendition. 1,000 cases passed.
 
+
+Default hls.js, Shaka Player and video.js and the segrelay player, on loopback and 3 or 4 cores, with the four faults of `TestPlayersPlayThroughTakeovers`, one run each:
+
+| Input | Observations | Froze | Showed an earlier picture |
+|---|---|---|---|
+| Locked HLS segments | 16 | 0 | 0 |
+| Locked RTMP and SRT | 48 | 0 | 15 |
+| SRT and pushed parts without a lock | 32 | 0 | 20 |

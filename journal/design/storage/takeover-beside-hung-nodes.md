@@ -47,6 +47,11 @@ and a survey starts when the writer and the peer are both overdue, so its 0.6 s 
 
 The first two rows are the witnesses' gain, and the next four that of the surveys; the candidate also had that day's other changes. Faults of the encoder or publisher alone did not change. No tree of thousands of nodes was measured.
 
+On 12 machines with 60,000 viewers and up to 59% of steal time, the grant came 2.4 s after a hang in every tier. 757 of 45,000 viewers of segments stalled, 222 of them from the hung edge, and that run's generators were late too.
+The early survey had started with a claim, up to 0.5 s late, and now starts from a timer. Three runs at 40 ms on another machine then paused for 2.51 to 2.55 s. The large run was not repeated.
+
+With relays, or relays and origins, of this version and the rest of cf66230, and with only the publishers new, a hung publisher stalled nobody, in one run each.
+
 ## What remains
 
 - With a silent path from an origin to an edge, 36 numbers are still skipped, and viewers of parts stall. The survivors cannot tell that from a site that is cut off and plays on.

@@ -144,13 +144,16 @@ func TestSmallEdgeIsTheBackupOfFewerSessions(t *testing.T) {
 	}
 }
 
-func TestSessionMovesOnlyOnceInACommonSlowdown(t *testing.T) {
-	for slowCount, expected := range []bool{true, true, false} {
-		n, session := newTestNetwork(newHealthyLoad(50, 60), "a", "a", "a", "a", "a", "a"), newTestSession(1, "5", "4", "a")
-		n.setLoad(newSlowLoad(-1, 0), []string{"0", "1", "2"}[:slowCount+1]...)
-		session.Via = Via{session.Primary}
-		if _, hasMoved := n.routers["0"].MoveExcess(session, true, n.now); hasMoved != expected {
-			t.Errorf("%d other slow edges: expected a second move to be %t, got %t", slowCount, expected, hasMoved)
+func TestCommonSlowdownEndsSecondMovesAndThenAll(t *testing.T) {
+	for slowCount, expected := range [][2]bool{{true, true}, {true, true}, {true, false}, {false, false}} {
+		n := newTestNetwork(newHealthyLoad(50, 60), "a", "a", "a", "a", "a", "a")
+		n.setLoad(newSlowLoad(-1, 0), []string{"0", "1", "2", "3"}[:slowCount+1]...)
+		moved := newTestSession(2, "5", "4", "a")
+		moved.Via = Via{moved.Primary}
+		_, hasFirstMove := n.routers["0"].MoveExcess(newTestSession(1, "0", "4", "a"), true, n.now)
+		_, hasSecondMove := n.routers["0"].MoveExcess(moved, true, n.now)
+		if actual := [2]bool{hasFirstMove, hasSecondMove}; actual != expected {
+			t.Errorf("%d of 5 other edges slow: expected a first and a second move to be %v, got %v", slowCount, expected, actual)
 		}
 	}
 }

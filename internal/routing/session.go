@@ -7,8 +7,8 @@ import (
 	"github.com/segrelay/segrelay/internal/admission"
 )
 
-// A slowdown is common once one in commonSlowDivisor of the other edges is slow too.
-const commonSlowDivisor = 4
+// These bound the share of the other edges that may be slow while an edge moves its excess.
+const maxSlowShareForFirstMove, maxSlowShareForLaterMove = 0.5, 0.25
 
 // Session describes the session of a media playlist request.
 type Session struct {
@@ -74,9 +74,12 @@ func (r *Router) Forward(session Session, isPlaying bool, now time.Time) (Hop, b
 // MoveExcess is Forward for a session that an overloaded edge could also keep. It returns false unless an edge that is on time
 // can pay for the arrival, so the move never adds more work than it removes.
 func (r *Router) MoveExcess(session Session, isPlaying bool, now time.Time) (Hop, bool) {
-	// If much of the network is slow, the rest probably shares the cause. A session that has moved once would be passed around.
-	s := r.current.Load()
-	if hasMoved := len(session.Via) > 0 || session.Primary != s.self.ID; hasMoved && commonSlowDivisor*s.others.SlowCount > s.others.HealthyCount {
+	// If much of the network is slow, the rest probably shares the cause, and the session would be passed around.
+	s, maxSlowShare := r.current.Load(), maxSlowShareForFirstMove
+	if len(session.Via) > 0 || session.Primary != s.self.ID {
+		maxSlowShare = maxSlowShareForLaterMove
+	}
+	if float64(s.others.SlowCount) > maxSlowShare*float64(s.others.HealthyCount) {
 		return Hop{}, false
 	}
 	return r.forwardSession(session, isPlaying, false, now)

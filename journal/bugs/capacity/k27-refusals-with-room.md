@@ -15,6 +15,9 @@ and a stall ranks above a refusal. A longer wait would exceed the players' timeo
 The requirements allow it: an edge that cannot tell whether it has room may refuse a join with `Retry-After`, if it admits those who retry. `TestProxyWithRoomAdmitsEveryViewerWhoRetries` checks that.
 One cause of such refusals was no lack of evidence but [a wrong measurement](n198-wait-timed-as-download.md), and is fixed.
 
+With [arrival rates](../../design/capacity/arrival-rates.md) and merged reports, an exact fit refuses 1 to 11 joins over 12 seeds, against 3 to 12 before. At 99.9%, one join is refused in 3 of 24 runs, against 1.
+On 900 edges with 400 single free slots, one of 200 joins is refused in three of six seeds.
+
 **Attempts for the last 0.1%.** Each ran in the simulation with three seeds, and neither was kept.
 
 | Attempt | Refused of 57,200 | Slowest join |

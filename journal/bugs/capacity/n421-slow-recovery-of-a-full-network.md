@@ -2,7 +2,7 @@
 
 **Open. Found by** the [fleet simulation](../../design/capacity/fleet-simulation.md), and not tried on real processes.
 
-`TestFleetRecoversFromRandomFaults` in `test/fleet` combines two to four faults, often beyond every promise. Nearly every failing seed offers more than two thirds of the capacity. There are three causes.
+`TestFleetRecoversFromRandomFaults` in `test/fleet` combines two to four faults, often beyond every promise. Of 200 seeds, 15 fail, and 13 of those offer at least 66% of the capacity. We traced three causes. Admission now sheds a standing backlog and closes only a client's first handshake, which reduces the first and the last.
 
 | Cause | Effect |
 |---|---|

@@ -70,7 +70,7 @@ A full network stops growing, so every entry edge took itself for the only sende
 | Rule | Now |
 |---|---|
 | Rebalancing from an edge that had lost capacity, and `BusyRange` | An edge moves only its excess. Zones compare their utilization |
-| A late edge held its reloads 0.5 s for newer reports, and 1.6 s if a fifth of the edges on several machines were slow | It moves at once |
+| A late edge held its reloads 0.5 s for newer reports, and 1.6 s if a fifth of the edges on several machines were slow | It moves at once, unless most edges are slow |
 | The reserve was open only to the zone's only slow edge | The slow edges divide each target's room |
 | Budgets of returns for each zone and edge | The shared counter |
 | The nearest zones kept the reserve for a lone edge | The whole network does |
@@ -78,7 +78,31 @@ A full network stops growing, so every entry edge took itself for the only sende
 
 **Wrong guess:** we first dropped that last rule entirely. On real processes, when all ten links lost 70%, 57 of 504 viewers moved, above the test's limit of a tenth. About 40 left before any report, and the rest went to edges that had just stepped down.
 When all CPUs lost 60%, some viewers moved twice.
-With the 5 s, 41 of 504 moved.
+With the 5 s, 41 and 44 of 504 moved when the links slowed down.
+
+**The case of all CPUs is a regression, and still fails** in `TestViewersAreNotPassedAroundWhenAllEdgesSlowDown`, which allows a tenth of the viewers to move once. Nine of its edges share one core, so each is on time while another is late.
+Each row is one run, and adds its rule to those above. Admission changed between them.
+
+| Rule | Moved | Most moves of a viewer | Stalls |
+|---|---|---|---|
+| `cf66230` | 3% | 1 | 33 |
+| No rule for a common slowdown | 6% | 2 | 195 |
+| Slow for 5 s after lateness | 7% | 3 | 334 |
+| No second move while over a quarter of the other edges are slow | 11% | 2 | 134 |
+| No move while over half are | 5% | 2 | 81 |
+
+The remaining second moves were not traced. The old wait for reports and the 30 s of slowness are the next things to try.
+
+## Two slow edges, on real processes
+
+Two of five one-core edges lost 65% of their CPU for 3 s, under 9,000 viewers at about 45% of their CPU. The runs alternated.
+
+| | Stalls | Moved | Stepped down |
+|---|---|---|---|
+| `cf66230` | 0, 3 and 57 | 206, 1,955 and 1,912; the first run refused 660 viewers for good | 0 |
+| With the new admission and routing | 0, 0 and 0 | 223, 1,543 and 332 | 0, 757 and 0 |
+
+The largest run's three targets got 488, 520 and 535 sessions, where the old choice gave them 250, 976 and 674.
 
 ## Size
 

@@ -40,6 +40,18 @@ Three things followed.
 - **Without the generator, the edge at 37% does not evacuate.** It is then at 74%. With it, the machine was at 148%.
 - **840,000 phones were 102% of those machines.** Without generators and with four cores each, the old policy served them all, with a startup p99 of 3.1 s. The simulation lacks the exhausted ports, and has a thirtieth of the measured stalls.
 
+## Ten million
+
+1,000 four-core edges, 4 s segments, and 100,000 joins a second, half of them for one zone: `-edges 1000 -viewers 10000000 -join-rate 100000 -segment-duration 4s -cohort 50 -round-trip 25ms -viewer-cost 90 -noise 0.15 -hold 5s -faults bursts,correlated,zone`.
+Nobody stalled or was refused, at 26% of the capacity. The startup p99 was 1.7 s.
+
+| Phase | Join | Peak | Bursts | 30% crash | Zone lost |
+|---|---|---|---|---|---|
+| p99 delay | 1.69 s | 1.77 s | 1.87 s | 2.23 s | 1.94 s |
+| Moves | 33,550 | 3,400 | 25,700 | 328,650 | 256,200 |
+
+In the crash, 841,400 viewers lost both edges. They continued in time only because the model's page joins again after 1 s.
+
 ## Against a real run
 
 Ten four-core edges served 90,000 phones, a quarter of them on parts, at `a2065507`. The hypervisor took 11% of the CPU on average, and 30 to 50% of some machines for minutes.
@@ -59,6 +71,7 @@ No run refused anybody. **Even the fitted model is within 20% only before the fa
 ## The search
 
 `TestFleetRecoversFromRandomFaults` draws fleets of 2 to 20 edges, equal or not, with 30 to 90% of their capacity offered, and two to four faults: slow machines, crashes, drains, resets, surges and stale reports.
+With the present policy, 185 of 200 seeds are back to normal 10 s after their faults. Of the others, 12 have only late segments or a late edge, and 3 still have stalls.
 
 | Found | Outcome |
 |---|---|

@@ -97,6 +97,10 @@ func (r *nodesRun) createCluster(d *deployment) error {
 	}
 	r.cluster = localcluster.Open(r.binary, directory, settings, basePort+3)
 	d.addCleanup(r.cluster.Close)
+	for _, node := range r.cluster.ListNodes() {
+		// With an event loop and a collector thread for each of 32 cores, 974 nodes exhaust the machine's threads.
+		node.Environment = append(node.Environment, "GOMAXPROCS=2")
+	}
 	return nil
 }
 

@@ -26,7 +26,7 @@ type nodeUsage struct {
 	residentBytes int
 }
 
-// usageColumns name the rates of nodeUsage.counters. The last two count all system calls, so they include the framing of media too, and logs.
+// usageColumns name the rates of nodeUsage.counters. The last two count the process's reads and writes, so they include the framing of media too, and logs.
 var usageColumns = [...]string{"millicores", "control sent kB/s", "control received kB/s", "written less media kB/s", "all read kB/s"}
 
 // readTreeUsage omits the nodes that do not answer.
@@ -44,7 +44,7 @@ func readTreeUsage(ctx context.Context, cluster *localcluster.Cluster) map[strin
 		if statError != nil || transferError != nil || metricsError != nil {
 			continue
 		}
-		mediaBytes := metrics.Sum("segrelay_peer_segment_bytes_sent_total") + metrics.Sum("segrelay_viewer_bytes_sent_total")
+		mediaBytes := metrics.Sum("segrelay_peer_segment_bytes_sent_total")
 		const controlMetric = "segrelay_peer_control_bytes_total"
 		usages[node.Name] = nodeUsage{node.Tier, readAt, [...]float64{
 			1000 * stat.CPUTime(), metrics.Sum(controlMetric, "direction", "sent") / 1000, metrics.Sum(controlMetric, "direction", "received") / 1000,

@@ -47,16 +47,20 @@ The routing simulation's default size has 12 edges in a zone, and showed nothing
 
 | Refused joins | cf66230's table | Most common status | Omitted range |
 |---|---|---|---|
+| 707,000 until 99.9% full | 1 | 13 | 2 |
+| The same through four edges | 0 | 178 | 11 |
+| As many as fit exactly | 118 | 202 | 158 |
+| 200 for 400 single slots on 900 edges | 0 | 4 | 0 |
 
 Some of the refusals in the middle column came while the network was half empty: the last redirect had gone to a full edge that was said to have room. Now a truncated list
 is a run of consecutive IDs and names the range that it omits. Outside that range every status is exact, and inside it no edge has room. Each child has another run, which changes every second.
-A bitmap over the members would be exact, because both ends of a link have the same list. It costs 1.25 kB a message at 10,000 edges, and was not built.
+**The last 0.1% of a large zone still fills a little worse than before.** A bitmap over the members would be exact, because both ends of a link have the same list. It costs 1.25 kB a message at 10,000 edges, and was not built.
 
 ## Wrong guess: changes of health are rare
 
-`bench upper-tiers` emulates 200 regionals and their edges in one process. Its steady state needs about 2.5 of 6 cores. In three of four runs it never reached that state: the start made
+`bench upper-tiers` emulates 200 regionals and their edges in one process. Its steady state needs about 2.5 of 6 cores. In three runs, on 4 and 6 cores, it never reached that state: the start made
 edges over 1 s late, they left and rejoined all 222 tables, and that work kept them late. Origins sent 1.7 MB/s, and a regional knew 0 to 6,687 of 10,000 edges.
-A node whose children are late together now waits 4 s for them. One late edge is still removed every time. Both following runs were steady.
+A node whose children are late together now waits 4 s for them. One late edge is still removed every time. A fourth run had recovered by itself after 17 s; both runs with the change were steady.
 
 ## Audience: coalesced, not summed
 
@@ -80,3 +84,27 @@ An upgraded child opens `/v1/loads`, and on 404 exchanges cf66230's topics. It t
 because the documented order is edges first. `TestUpgradeFromThePreviousReleaseStallsNobodyAndRefusesNoJoin` upgrades 12 nodes of cf66230 under 40 viewers, and probes every edge's routing throughout.
 
 ## Results
+
+`bench upper-tiers` on 6 cores, before the limit of records on a link rose from 32 to 160: an origin used 0.11 cores and received 144 kB/s. With every edge's room changing
+in each report it used 0.13 cores and received 331 kB/s. On virtual time, with 50 edges below each regional and ten zones, the load messages alone are 1.7 kB/s to an edge and
+98 to 105 kB/s from a regional, at 1,000 and at 2,000 edges. Announcements and framing add about 35 kB/s by calculation, and about 90 with parts of 200 ms, which would exceed the target of 150.
+
+`bench nodes --seconds 6` with 974 nodes on 32 EPYC cores, old and new alternately, three times each. **No run completed.** A hyphen is a phase that was not reached.
+
+| | cf66230 | Now |
+|---|---|---|
+| All nodes ready after | 29, 23, 25 s | 14, 7, 8 s |
+| An origin writes, without media | 741, -, 680 kB/s | 121, 162, 112 kB/s |
+| A regional writes, without media | 452, -, 401 kB/s | 58, 53, 59 kB/s |
+| An edge reads, with media and its viewers' requests | 42, -, 37 kB/s | 14, 14, 14 kB/s, of which 2.4 are control traffic |
+| An origin's millicores | 146, -, 137 | 105, 116, 89 |
+| An edge's millicores | 20, -, 19 | 20, 20, 19 |
+| Stalls of 2,700 viewers who rejoin every 5 s | 0, -, 13,725 | 3,843, 5,141, 0 |
+| Worst second of a stalled stream, over the healthy CPU use | 4.1, -, - | -, 0.77, 0.89 |
+| The same for a takeover beside a hung node in each tier | -, -, - | -, 1.39, 1.58 |
+
+The nodes took over 22 of the 32 cores beside the viewers' generator, and the host withheld up to 540 CPU-seconds in a run, so viewers stalled with both builds. Three runs reached our limit of 120 s.
+In the other three a process aborted, and in the one whose message we have it could not create a thread. The benchmark now gives each node `GOMAXPROCS=2`; we have not run 974 nodes since.
+
+With 329 nodes on 8 cores, before that change, every phase ran: no stall, also with six failed relays, which `status` named after 3.8 s. The stalled stream's ratio was 0.93, and the takeover's **1.70, which misses the target of 1.5.**
+We have not profiled that second. It holds the failovers from the hung relays, the survey of all edges, and the first segments of the new writer.

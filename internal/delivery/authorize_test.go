@@ -118,3 +118,30 @@ func TestUnreadableRulesRefuseEveryRoute(t *testing.T) {
 		requireHeader(t, f.start(path, cacheRequest).finish(503), "Segrelay-Reason", "lacks-rules")
 	}
 }
+
+// A restarted edge with an outdated file has no rules until its parent's first message.
+func TestAnonymousSessionThatPrecedesTheRulesIsRefused(t *testing.T) {
+	path := newFixture(t).join("") + "low/index.m3u8"
+	startEdge := func() (*fixture, *exchange) {
+		f := newColdFixture(t, "edge-2")
+		f.source.mayArrive = true
+		return f, f.start(path, transport.Request{}).requireHeld()
+	}
+	publishWindow := func(f *fixture) {
+		for msn := uint64(100); msn < 110; msn++ {
+			f.publish("low", msn)
+		}
+	}
+	restricted, held := startEdge()
+	restricted.requireJWT("fan")
+	publishWindow(restricted)
+	held.finish(403)
+	restricted.get(restricted.getSegmentPath(strings.TrimSuffix(path, "low/index.m3u8"), "low", 109), 403)
+
+	// A session that has played before the requirement continues.
+	open, held := startEdge()
+	publishWindow(open)
+	held.finish(200)
+	open.requireJWT("fan")
+	open.get(path, 200)
+}

@@ -60,6 +60,7 @@ func NewHandler(ctx context.Context, options Options, settings Settings, now tim
 	h.renderer = &hls.Renderer{Catalog: h.catalog, GetPauseBacklog: sessions.GetPauseBacklog}
 	h.authorizer = authorize.NewStage(authorize.Options{
 		Audience: options.Audience, Sessions: sessions, Refuser: h.refuser, GetSessionKeys: options.GetSessionKeys, GetPolicy: options.GetPolicy,
+		HasStream: func(stream string) bool { return options.Store.Stream(stream) != nil },
 	})
 	h.route = route.NewStage(route.Options{
 		Catalog: h.catalog, Renderer: h.renderer, Refuser: h.refuser, Authorizer: h.authorizer, Calls: calls,

@@ -22,6 +22,8 @@ func (h *Handler) serveSession(request *transport.Request, parsed *inbound.Route
 	if t.Session == nil {
 		if t.Session = h.admit.AdoptSession(t.Stream, t.Token, now); t.Session == nil {
 			return h.refuser.Refuse(request, reply.ReasonReserveFull, now)
+		} else if !h.authorizer.HasStream(t.Stream) {
+			t.Session.Failover.PrecedesRules.Store(true)
 		}
 	}
 	t.Session.Record.Store(h.recordRequest(request, t.Session.Record.Load(), t.Stream, t.Token, now))

@@ -97,18 +97,21 @@ func (s *Server) runFeed(ctx context.Context) {
 		default:
 		}
 		s.mu.Lock()
-		watcherCount, topics := len(s.watchers), s.topics
+		watcherCount := len(s.watchers)
 		s.mu.Unlock()
 		if watcherCount == 0 {
 			advanced = nil
 			continue
 		}
-		current := &feed{version: previous.version + 1, topics: topics, announcement: Announcement{
+		current := &feed{version: previous.version + 1, announcement: Announcement{
 			SchedulingDelay: meter.observe(dueAt, time.Now()), ProgressBytes: s.progressBytes.Load(), FailoverMargin: time.Duration(s.failoverMargin.Load()),
 			Ready: s.source.State() == cache.StateServing, Draining: s.isDraining.Load(), Streams: s.source.BuildCatalog(),
 			LacksOrigin: s.lacksOrigin.Load(), ConfirmsOrigin: !s.isOriginUnconfirmed.Load(), SummaryMode: s.getSummaryMode(),
 			CoversUpperTier: s.coversUpperTier.Load(),
 		}}
+		s.mu.Lock()
+		current.topics = s.topics // They are read after the catalog, so that no stream is announced before its access rules.
+		s.mu.Unlock()
 		current.lines = current.encodeChanges(previous, true)
 		s.feed.Store(current)
 		s.feedChanged.Notify()

@@ -9,6 +9,8 @@ import (
 type FailoverState struct {
 	// AdoptedAt is when the session last came from another edge or process. It is nil for one that has played only here.
 	AdoptedAt atomic.Pointer[time.Time]
+	// PrecedesRules is true from an adoption by a node that lacked the stream, and so perhaps its access rules, until a request finds both.
+	PrecedesRules atomic.Bool
 	// HasPartialWindow is set once the session has got a playlist that the node listed before its backfill ended.
 	HasPartialWindow atomic.Bool
 	// BackupCheckedAt is when the node last checked that the session's backup edge follows its stream, in Unix seconds.

@@ -141,3 +141,24 @@ func TestNodesWithOutdatedFilesEnforceTheAccessRules(t *testing.T) {
 	testutil.Must(t, origin.Start())
 	waitOnEveryNode("", http.StatusOK)
 }
+
+func TestRestartedEdgeWithAnOutdatedFileAdoptsNoAnonymousSession(t *testing.T) {
+	testutil.RunInParallel(t)
+	e := startEnvironment(t, environmentOptions{bitrateScale: 0.02, prepare: func(files *localcluster.Cluster) {
+		testutil.Must(t, files.OverrideConfig(files.GetNode("edge-1").Process, func(*config.Cluster) {}))
+	}})
+	origin, edge := e.GetNode("origin-1"), e.edges[0]
+	anonymousURL := listURIs(t, edge.GetJoinURL(streamName))[0]
+	key, query := createSigningKey(t, false)
+	testutil.Must(t, e.EditConfig(func(edited *config.Cluster) { edited.Streams[0].JWT = key }))
+	testutil.Must(t, origin.Reload())
+	waitForStatus(t, edge.GetJoinURL(streamName), http.StatusUnauthorized)
+
+	edge.Kill()
+	testutil.Must(t, origin.Pause())
+	testutil.Must(t, edge.Start())
+	waitForStatus(t, anonymousURL, http.StatusServiceUnavailable)
+	testutil.Must(t, origin.Resume())
+	waitForStatus(t, edge.GetJoinURL(streamName)+query, http.StatusOK)
+	requireStatus(t, anonymousURL, http.StatusForbidden)
+}

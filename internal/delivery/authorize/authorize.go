@@ -25,6 +25,8 @@ type Options struct {
 	Refuser *reply.Refuser
 	// GetPolicy returns nil for a stream that anyone may play. It must not block or allocate.
 	GetPolicy func(stream string) *access.Policy
+	// HasStream reports whether the node holds media of stream. The stream's rules have then arrived too.
+	HasStream func(stream string) bool
 	// GetSessionKeys returns the keys of the session tokens. The first signs, and all verify.
 	GetSessionKeys func() [][]byte
 }
@@ -99,6 +101,9 @@ func (s *Stage) Authorize(request *transport.Request, route *inbound.Route, now 
 func (s *Stage) checkSessionToken(route *inbound.Route, now time.Time) reply.Reason {
 	var record *audience.Record
 	if known := s.Sessions.Find(route.Token); known != nil && known.Stream() == route.Stream {
+		if known.Failover.PrecedesRules.Load() && !s.recheckAdoption(known, route) {
+			return reply.ReasonInvalidSession
+		}
 		route.Session, record = known, known.Record.Load()
 	} else if _, isValid := s.VerifyToken(route.Token, route.Stream, now); !isValid {
 		return reply.ReasonInvalidSession
@@ -116,6 +121,16 @@ func (s *Stage) checkSessionToken(route *inbound.Route, now time.Time) reply.Rea
 		return reply.ReasonSessionLimit
 	}
 	return 0
+}
+
+// recheckAdoption reports whether the present rules permit adopted, the session of route, which the node accepted without them.
+func (s *Stage) recheckAdoption(adopted *session.Session, route *inbound.Route) bool {
+	hasRules := s.HasStream(route.Stream) // It is read before the rules, which may arrive in between.
+	if s.RequiresJWT(route.Stream) && !sessiontoken.ReadClaims(route.Token).IsAuthenticated {
+		return false
+	}
+	adopted.Failover.PrecedesRules.Store(!hasRules)
+	return true
 }
 
 // VerifyToken checks a token that the node does not know. An issue time in the future is accepted,

@@ -57,3 +57,21 @@ func TestPlaylistDoesNotMoveBackAtAnEdgeWhoseAnsweringParentIsLate(t *testing.T)
 	}
 	testutil.ExpectFailure(t, "N229", violation)
 }
+
+// The edge's parents are late too, so it does not know that it lags.
+func TestBlockingReloadOfAMovedScriptGetsNoOlderPlaylist(t *testing.T) {
+	f, session := newAdoptingFixture(t)
+	f.source.announcedMSN = 109
+	f.start(session+"low/index.m3u8?_HLS_msn=111", scriptRequest).finishAfter(8*time.Second, 503)
+	// Later, a reload for the segment after the next is the player's own guess, and ends in the present playlist.
+	f.start(session+"low/index.m3u8?_HLS_msn=111", scriptRequest).finishAfter(1500*time.Millisecond, 200)
+}
+
+func TestPollAfterATimedOutReloadOfAMovedViewerGetsNoOlderPlaylist(t *testing.T) {
+	f, session := newAdoptingFixture(t)
+	f.source.announcedMSN = 109
+	f.start(session+"low/index.m3u8?_HLS_msn=111", transport.Request{}).finishAfter(inbound.StandardReloadTimeout*time.Second, 503)
+	poll := f.start(session+"low/index.m3u8", transport.Request{}).requireHeld()
+	f.publish("low", 110)
+	requireContains(t, poll.finishAfter(0, 200), "110-")
+}

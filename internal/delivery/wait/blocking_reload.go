@@ -21,7 +21,7 @@ func (s *Stage) ComputeReloadTimeout(request *transport.Request, t *inbound.Targ
 		targetDurationCount, failsOnTimeout = max(targetDurationCount, inbound.StandardReloadTimeout), true
 	}
 	timeout = computeHoldTime(request, reload.Prepared, targetDurationCount)
-	isFarAhead, mayPrecedeOtherEdge := s.Catalog.IsFarAhead(t, reload.MSN, reload.End.MSN), s.mayPrecedeOtherEdge(t, reload)
+	isFarAhead, mayPrecedeOtherEdge := s.Catalog.IsFarAhead(t, reload.MSN, reload.End.MSN), s.mayPrecedeOtherEdge(request, t, reload)
 	if isFarAhead { // The MSN may never exist, so new segments do not restart the timeout.
 		timeout = inbound.StandardReloadTimeout * reload.Prepared.TargetDuration
 	}

@@ -69,8 +69,14 @@ func getMoveTimeout(r *hls.Reload) time.Duration {
 }
 
 // mayPrecedeOtherEdge reports whether reload, which blocks, ends before the playlist that t's session had from its previous edge.
-func (s *Stage) mayPrecedeOtherEdge(t *inbound.Target, reload *hls.Reload) bool {
-	return reload.MSN > reload.End.MSN+1 && t.Session.Failover.AdoptedAt.Load() != nil && s.Catalog.IsLaggingFor(t)
+// A node whose parents are late too does not know that it lags, so a session's first reloads count without that.
+func (s *Stage) mayPrecedeOtherEdge(request *transport.Request, t *inbound.Target, reload *hls.Reload) bool {
+	adoptedAt := t.Session.Failover.AdoptedAt.Load()
+	if adoptedAt == nil || reload.MSN <= reload.End.MSN+1 {
+		return false
+	}
+	isArriving := request.ReceivedAt.Sub(*adoptedAt) < getMoveTimeout(reload)
+	return isArriving && !s.Catalog.IsFarAhead(t, reload.MSN, reload.End.MSN) || s.Catalog.IsLaggingFor(t)
 }
 
 // pingRetryInterval is the longest that a request waits for one ping before it checks the stream's state again.

@@ -39,10 +39,13 @@ func (s *socket) sendBatch(batch []byte, packetSize int, source netip.Addr, dest
 	control := encodeSourceAddress(source)
 	if len(batch) > packetSize && !s.lacksSegmentation.Load() {
 		_, _, err := s.WriteMsgUDPAddrPort(batch, appendSegmentSize(control, packetSize), destination)
-		if !errors.Is(err, syscall.EIO) { // Linux reports that for IPsec, and for a device without checksum offload.
+		switch {
+		case errors.Is(err, syscall.EIO): // Linux reports that for IPsec, and for a device without checksum offload.
+			s.lacksSegmentation.Store(true)
+		case errors.Is(err, syscall.EMSGSIZE), errors.Is(err, syscall.EINVAL): // The path's MTU has fallen. Only single packets are fragmented.
+		default:
 			return
 		}
-		s.lacksSegmentation.Store(true)
 	}
 	for packet := range slices.Chunk(batch, packetSize) {
 		_, _, _ = s.WriteMsgUDPAddrPort(packet, control, destination)

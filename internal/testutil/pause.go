@@ -11,13 +11,18 @@ import (
 	"time"
 )
 
-const pauseLogVariable = "SEGRELAY_PAUSE_LOG"
+const (
+	pauseLogVariable = "SEGRELAY_PAUSE_LOG"
+	// maxPauseRecovery covers a failover or a takeover that a pause has caused.
+	maxPauseRecovery = 2 * time.Second
+)
 
-// FailUnlessPaused reports lateness, unless it is nil, like t.Error. But if test/runner has measured a pause of the machine
-// after since, the run is invalid instead, and the runner repeats it unless another check fails.
+// FailUnlessPaused reports lateness, unless it is nil, like t.Error. But if test/runner has measured pauses of the machine
+// after since that explain excess, the time by which the check was missed, the run is invalid instead. The runner repeats it unless
+// another check fails.
 //
 // lateness must come from a check of time alone, such as a stall or a delay. Report a wrong answer with t.Error.
-func FailUnlessPaused(t testing.TB, since time.Time, lateness error) {
+func FailUnlessPaused(t testing.TB, since time.Time, excess time.Duration, lateness error) {
 	t.Helper()
 	if lateness == nil {
 		return
@@ -25,14 +30,18 @@ func FailUnlessPaused(t testing.TB, since time.Time, lateness error) {
 	log := GetPauseLog()
 	pauses, err := log.ListPauses()
 	Must(t, err)
-	index := slices.IndexFunc(pauses, func(pause Pause) bool { return pause.End.After(since) })
-	if index < 0 {
+	pauses = slices.DeleteFunc(pauses, func(pause Pause) bool { return !pause.End.After(since) })
+	maxExcess := maxPauseRecovery
+	for _, pause := range pauses {
+		maxExcess += pause.Duration
+	}
+	if len(pauses) == 0 || excess > maxExcess {
 		t.Error(lateness)
 		return
 	}
-	t.Logf("invalid after a pause of %v: %v", pauses[index], lateness)
+	t.Logf("invalid after a pause of %v: %v", pauses[0], lateness)
 	summary, _, _ := strings.Cut(lateness.Error(), "\n")
-	Must(t, appendLine(log.getInvalidationsPath(), fmt.Sprintf("%s, after a pause of %v: %s", t.Name(), pauses[index], summary)))
+	Must(t, appendLine(log.getInvalidationsPath(), fmt.Sprintf("%s, after a pause of %v: %s", t.Name(), pauses[0], summary)))
 }
 
 // Pause is a period in which a core ran no thread at all, as when a hypervisor suspends it.

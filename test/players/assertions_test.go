@@ -61,8 +61,9 @@ func markEvent(viewers []viewer, event string) time.Time {
 func requirePlayback(t *testing.T, observed viewer, from time.Time, maxFreeze time.Duration) {
 	t.Helper()
 	now := time.Now()
-	t.Logf("%-20s longest freeze %.1f s", observed.player.name, observed.measurePlayback(from, now).longestFreeze.Seconds())
-	testutil.FailUnlessPaused(t, from, observed.checkPlayback(from, now, maxFreeze))
+	longestFreeze := observed.measurePlayback(from, now).longestFreeze
+	t.Logf("%-20s longest freeze %.1f s", observed.player.name, longestFreeze.Seconds())
+	testutil.FailUnlessPaused(t, from, longestFreeze-max(maxFreeze, observed.player.baselineFreeze), observed.checkPlayback(from, now, maxFreeze))
 }
 
 // boundByFreeze is the bound of a bug after which observed plays again, without a freeze of over maxFreeze since faultTime.
@@ -97,6 +98,6 @@ func requireDelivery(t *testing.T, live *broadcast, observed viewer, faultTime t
 	if delay == neverDelivered {
 		t.Error(err)
 	} else if delay > maxDelay {
-		testutil.FailUnlessPaused(t, faultTime.Add(-time.Second), err)
+		testutil.FailUnlessPaused(t, faultTime.Add(-time.Second), delay-maxDelay, err)
 	}
 }

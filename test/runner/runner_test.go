@@ -91,7 +91,9 @@ func TestScriptedJob(t *testing.T) {
 		case step == "earlierPause":
 			testutil.Must(t, pauseLog.AddPause(testutil.Pause{End: start.Add(-time.Second), Duration: time.Second}))
 		case step == "stall":
-			testutil.FailUnlessPaused(t, start, errors.New("a viewer stalled"))
+			testutil.FailUnlessPaused(t, start, time.Second, errors.New("a viewer stalled"))
+		case step == "longStall":
+			testutil.FailUnlessPaused(t, start, 4*time.Second, errors.New("a viewer stalled"))
 		case step == "wrongByte":
 			t.Error("a viewer got a wrong byte")
 		}
@@ -113,6 +115,7 @@ func TestOnlyARunThatAPauseInvalidatedIsRepeated(t *testing.T) {
 		"pause stallOnce":               {2, ""},
 		"stallOnce":                     {1, "a viewer stalled"},
 		"earlierPause stallOnce":        {1, "a viewer stalled"},
+		"pause longStallOnce":           {1, "a viewer stalled"},
 		"pauseOnce stall":               {2, "a viewer stalled"},
 		"pause stall":                   {maxAttemptCount, "a viewer stalled"},
 		"pause wrongByteOnce":           {1, "wrong byte"},

@@ -25,6 +25,6 @@ func RequireNoStall(t testing.TB, result *report.Report) {
 	if err := CheckPromisesExceptStalls(result); err != nil {
 		t.Errorf("expected no broken promise, got %v\n%v", err, result)
 	} else if result.Stalls > 0 {
-		testutil.FailUnlessPaused(t, result.Start, fmt.Errorf("expected no stall, got %d\n%v", result.Stalls, result))
+		testutil.FailUnlessPaused(t, result.Start, result.StallDuration.Max(), fmt.Errorf("expected no stall, got %d\n%v", result.Stalls, result))
 	}
 }

@@ -38,6 +38,7 @@ on ext4 waits for other jobs' writes. `go test -short` still runs the storage te
 
 Classifying a failure by its text could excuse a wrong answer. So a check of time opts in, through `FailUnlessPaused`. After a measured pause of 200 ms it records that the run is invalid instead of failing,
 and the runner repeats only a job that then exits with 0. Any other failure, race or panic keeps its exit status. The third attempt excuses nothing.
+At first any pause excused any lateness, also a player that had stopped for good. A check may now be missed by at most the pauses and 2 s.
 
 With the runner and its job stopped for 4 s, `TestRollingRestartOfEveryNodeCausesNoStall` had 100 stalls, was repeated, and passed. `TestWatchPageFailsOverInFirefox` failed in a wait for its first edge, and was not repeated.
 A pause can therefore still fail CI. In 25 minutes of jobs, the longest real one was 7 ms.

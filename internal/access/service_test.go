@@ -304,3 +304,33 @@ func FuzzTopicNeverLiftsOwnRules(f *testing.F) {
 		}
 	})
 }
+
+func TestOutdatedEdgeRefusesWhileNoOriginCanAnnounceTheRules(t *testing.T) {
+	for name, addRules := range map[string]func(*testTree){
+		"the remaining origin was down during the change": func(tree *testTree) {
+			delete(tree.nodes, "origin-2")
+			tree.reload("b", "origin-1")
+			delete(tree.nodes, "origin-1")
+			for _, name := range []string{"origin-2", "shield", "edge"} {
+				tree.start(name, "")
+			}
+		},
+		"removed rules return on origins with empty disks": func(tree *testTree) {
+			for _, name := range []string{"origin-1", "origin-2"} {
+				testutil.Must(tree.t, os.Remove(filepath.Join(tree.directory, name)))
+				tree.start(name, "a")
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tree := startTree(t, "a")
+			tree.reload("", "origin-1", "origin-2", "shield", "edge")
+			addRules(tree)
+			var violation error
+			if tree.describe("edge") == "open" {
+				violation = errors.New("the edge admits a join without a JWT")
+			}
+			testutil.ExpectFailure(t, "N454", violation)
+		})
+	}
+}

@@ -3,6 +3,7 @@ package datagram
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -139,6 +140,23 @@ func TestSaturatedLinkChangesToTCP(t *testing.T) {
 		if f.sendBursts(t, 10, 1000, time.Second); !f.usesUDP() {
 			t.Error("expected UDP again after the overload")
 		}
+	})
+}
+
+// The fixture's TCP connection has no rate limit.
+func TestStreamStaysOnTimeWhenOnlyUDPIsRateLimited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		profile := newLongProfile(longRoundTrip, 0)
+		profile.BitsPerSecond = 2e6
+		f := startFixture(t, profile)
+		f.sendBursts(t, 5, referenceBurstSize, time.Second) // These reveal the limit.
+		var violation error
+		if delay := slices.Max(f.sendBursts(t, 15, referenceBurstSize, time.Second)); delay > saturationTimeout+longRoundTrip {
+			t.Errorf("expected TCP after a backlog of %v, got a delay of %v", saturationTimeout, delay)
+		} else if delay > time.Second {
+			violation = fmt.Errorf("another attempt at UDP delayed a burst by %v", delay)
+		}
+		testutil.ExpectFailure(t, "N453", violation)
 	})
 }
 

@@ -52,5 +52,6 @@ Twenty verified viewers with a JWT played through a second such upgrade without 
 
 - The leak lasts until the path from an origin to the edge is upgraded, and while both origins have outdated files. `status --check` fails in both cases.
 - An origin with both an empty disk and an outdated file lacks the rules until it hears from the other one. Running relays keep them.
+  [N454](../../bugs/operation/n454-no-origin-announces-the-rules.md) has two more such cases.
 - Sessions from before the requirement continue on their edges, as they did.
 - An edge that lacks a secret still gets routed joins of that stream, and answers 503.

@@ -97,7 +97,8 @@ still stalled in two of three runs. It is now two round trips and 75 ms, just ab
   Four clean hops of 160 ms took 2,974 once, without a failover. At 160 ms and 1%, TCP alone stalls them, as it always did. Padding would warm TCP, at 3 MB for each connection.
 - **A small `net.core.rmem_max` costs time.** With the 208 KiB of older kernels, one run at 80 ms and 3% had a p99 of 348 instead of 242. The packaged settings raise it.
 - **Before its upgrade, a tree with 160 ms and 1% has its old faults.** A rolling upgrade from cf66230 stalled nobody in two runs at 80 ms and 0.1%. One run at 160 ms and 1% had three stalls,
-  and a viewer who left a draining edge got a playlist that ended one segment earlier. The cause of that was not examined.
+  and a viewer who left a draining edge got a playlist that ended one segment earlier. That was [N451](../../bugs/players/n451-moved-script-gets-an-older-playlist.md), which cf66230 has too.
+- A path that limits only UDP delays the stream at each new attempt: [N453](../../bugs/tree/n453-rate-limited-udp.md).
 - At 80 ms with 3% in bursts of five, the p99 is 354 to 430, which is above twice the limit.
 - On a link with less than about 30 ms of buffer, the search for more rate overflows it every few seconds. That raises the repair share to a quarter and costs some retransmissions.
 - The choice of UDP is made once per connection, from the round trip of its handshake. All measurements are emulated: no real long path, network card or NAT was tried.

@@ -106,5 +106,5 @@ The largest run's three targets got 488, 520 and 535 sessions, where the old cho
 
 ## Size
 
-The aim was clearly less code, and **it is a miss.** The policy's files in `internal/routing`, without the reports' transport, the locator, the IDs and `Via`, had 1,419 lines and have 1,480.
+The aim was clearly less code, and **it is a miss.** The policy's files in `internal/routing`, without the reports' transport, the locator, the IDs and `Via`, had 1,419 lines and have 1,511.
 The deleted rules paid for the rates, the drain's schedule and the estimates for edges outside the sample. Returns, placements, isolation and the reserve of unequal edges are a third of the lines, and each has a test from a real failure.

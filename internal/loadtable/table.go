@@ -27,6 +27,8 @@ const (
 	SilenceTimeout = 4 * ExchangeInterval
 	// liveTimeout is how long figures count as live after their last message.
 	liveTimeout = ExchangeInterval * 5 / 2
+	// parentLossTimeout is the time without a digest after which a node decides on health itself, and must then subscribe again.
+	parentLossTimeout = 2 * SilenceTimeout
 	// DeficitTimeout is how long a deficit outlasts its last report. By then the viewers of a failed edge are in other reports.
 	DeficitTimeout = 3 * time.Second
 )
@@ -60,6 +62,7 @@ type Table struct {
 	// below is the union of the local edges and the children's members. isDirty marks its buckets that may be out of date.
 	below   memberSet
 	isDirty [bucketCount]bool
+	damper  failureDamper
 	// mergedInherited is inherited.members at the last Update.
 	mergedInherited memberSet
 	// lostAt holds the edges that have left below within DeficitTimeout.
@@ -157,7 +160,7 @@ func (t *Table) Update(now time.Time) {
 	}
 	previousBelow, previousView := t.below, t.view
 	t.mergeBelow(now)
-	if isAwake && now.Sub(t.inherited.receivedAt) > liveTimeout {
+	if isAwake && now.Sub(t.inherited.receivedAt) > parentLossTimeout {
 		t.removeLostMembers()
 	}
 	t.view = &View{members: t.overlayMembers(&previousBelow), ReceivedAt: t.inherited.receivedAt}
@@ -201,7 +204,12 @@ func (t *Table) mergeBelow(now time.Time) {
 		for _, child := range t.children {
 			members = append(members, child.getListedMembers()[index].list()...)
 		}
-		t.below[index], t.isDirty[index] = t.below[index].replace(keepNewestMembers(members)), false
+		if members = keepNewestMembers(members); t.local.members[index] == nil {
+			members, isDirty = t.damper.holdFailures(t.below[index].list(), members, now)
+		} else {
+			isDirty = false
+		}
+		t.below[index], t.isDirty[index] = t.below[index].replace(members), isDirty
 	}
 	maps.DeleteFunc(t.lostAt, func(_ EdgeID, lostAt time.Time) bool { return now.Sub(lostAt) > DeficitTimeout })
 	t.below.visitChanges(&previous, func(before, after member) {

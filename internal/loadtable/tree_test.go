@@ -220,6 +220,35 @@ func TestEdgesThatAreAllLateAreRemovedOnceButOneAloneEveryTime(t *testing.T) {
 	}
 }
 
+func TestRepeatedFailuresOfManyEdgesShareABudgetAndEndExact(t *testing.T) {
+	tree := newTestTree(config.TierSizes{Origins: 2, Shields: 4, Regionals: 12, Edges: 600}, 2)
+	observer, flapping := tree.edges[0], tree.edges[1:]
+	runCycle := func(upDuration time.Duration) {
+		for _, edge := range flapping {
+			tree.Crash(&edge.Node)
+		}
+		tree.Run(2 * time.Second)
+		for _, edge := range flapping {
+			tree.Resume(&edge.Node)
+		}
+		tree.Run(upDuration)
+	}
+	runCycle(time.Second)
+	runCycle(time.Second)
+	observer.ReceivedBytes = 0
+	runCycle(time.Second)
+	runCycle(time.Second)
+	if t.Logf("result: %d bytes a second", observer.ReceivedBytes/6); observer.ReceivedBytes > 6*4000 { // Each cycle's changes take 35 kB.
+		t.Errorf("expected at most 4 kB/s, got %d bytes in 6 s", observer.ReceivedBytes)
+	}
+	testutil.Must(t, tree.checkHealth(tree.edges[:20]))
+	for _, edge := range flapping {
+		tree.Crash(&edge.Node)
+	}
+	tree.Run(32 * time.Second) // Each of three tiers may hold a failure for 10 s.
+	testutil.Must(t, tree.checkHealth([]*testNode{observer}))
+}
+
 func TestEdgeThatRestartsWithAnEarlierClockBecomesHealthy(t *testing.T) {
 	tree := newTestTree(config.TierSizes{Origins: 2, Regionals: 2, Edges: 4}, 1)
 	tree.edges[0].clockOffset = -time.Hour

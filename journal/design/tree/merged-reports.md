@@ -62,6 +62,10 @@ is a run of consecutive IDs and names the range that it omits. Outside that rang
 edges over 1 s late, they left and rejoined all 222 tables, and that work kept them late. Origins sent 1.7 MB/s, and a regional knew 0 to 6,687 of 10,000 edges.
 A node whose children are late together now waits 4 s for them. One late edge is still removed every time. A fourth run had recovered by itself after 17 s; both runs with the change were steady.
 
+That was not enough. With 10,722 real nodes on hosts that were too small, edges kept failing and returning: an origin sent 3 to 10.7 MB/s at 0.6 to 1.1 cores, and the worst edge read 90 to 207 kB/s.
+Each node now passes on every edge's first failure, but repeated ones only at four a second. Beyond that the edge stays healthy, for at most 10 s in each tier, so its return is no change either.
+On virtual time, with 599 of 600 edges failing every 3 s, the remaining one reads 1.3 kB/s. Two costs have no budget: a new edge's first list of members, and the buckets that differ when it changes its parent.
+
 ## Audience: coalesced, not summed
 
 Totals are cumulative per edge and merged by maximum, which is why no failed relay loses or doubles a session. A sum at the regional would lose that: after its crash, nobody knows which

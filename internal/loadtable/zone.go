@@ -159,12 +159,13 @@ func selectWindow[Element any](ring []Element, count int, offset uint64) []Eleme
 	return slices.Concat(ring[start:min(start+count, len(ring))], ring[:max(start+count-len(ring), 0)])
 }
 
-// selectReportedRecords returns the records for a parent: the exceptions, and a sample for its other children.
+// selectReportedRecords returns the records for a parent. Those of a small zone give the origins exact totals. Of a larger one it
+// returns the exceptions, and a few records for the parent's other children.
 func (z *zoneState) selectReportedRecords(offset uint64) []Record {
-	if len(z.belowRecords) <= MaxSampleSize+maxExceptionCount {
+	if max(z.totals.HealthyCount, len(z.belowRecords)) <= MaxSampleSize+maxExceptionCount {
 		return z.belowRecords
 	}
-	return keepNewestRecords(slices.Concat(selectWindow(z.belowRecords, MaxSampleSize, offset), selectExceptions(z.belowRecords, z.defaultStatus)))
+	return keepNewestRecords(slices.Concat(selectWindow(z.belowRecords, minSampleSize/2, offset), selectExceptions(z.belowRecords, z.defaultStatus)))
 }
 
 // selectSample returns the records for a child: all of a small zone, and otherwise size of them. It prefers those from

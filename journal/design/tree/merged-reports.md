@@ -34,8 +34,8 @@ and a child subscribes with their digests, so a failover resends none (under 2 k
 ## Loads: sums that are allowed to be wrong
 
 A sum counts an edge twice, or never, while it changes its parent. Exactly-once handover needs acknowledgements from the root. Instead, each node knows the exact
-number of healthy members, and scales the sum to it. With a hung origin, shield and regional, a zone's viewers stay within 5%, and no edge is marked down. Up to 160 records
-of a zone travel up on each link, and where they cover the zone they replace the sum.
+number of healthy members, and scales the sum to it. With a hung origin, shield and regional, a zone's viewers stay within 5%, and no edge is marked down. A zone of up to 160 edges
+sends all of its records up, and they replace the sum. A larger one sends its exceptions and 8 others on each link. With a limit per link instead, 120 small shields would pass every record to the origins.
 
 A regional's edges share 84 kB/s. The section that has waited longest goes first, so a tight budget lowers the rate of all figures instead of starving one. The sample of an edge's
 own zone comes from its regional's watchers, half of whom have other parents, so the samples overlap across the zone.
@@ -89,9 +89,9 @@ because the documented order is edges first. `TestUpgradeFromThePreviousReleaseS
 
 ## Results
 
-`bench upper-tiers` on 6 cores, before the limit of records on a link rose from 32 to 160: an origin used 0.11 cores and received 144 kB/s. With every edge's room changing
+`bench upper-tiers` on 6 cores, with an earlier sample of 32 records on each link: an origin used 0.11 cores and received 144 kB/s. With every edge's room changing
 in each report it used 0.13 cores and received 331 kB/s. On virtual time, with 50 edges below each regional and ten zones, the load messages alone are 1.7 kB/s to an edge and
-98 to 105 kB/s from a regional, at 1,000 and at 2,000 edges. Announcements and framing add about 35 kB/s by calculation, and about 90 with parts of 200 ms, which would exceed the target of 150.
+89 to 103 kB/s from a regional, at 1,000 and at 2,000 edges. Announcements and framing add about 35 kB/s by calculation, and about 90 with parts of 200 ms, which would exceed the target of 150.
 
 `bench nodes --seconds 6` with 974 nodes on 32 EPYC cores, old and new alternately, three times each. **No run completed.** A hyphen is a phase that was not reached.
 

@@ -58,3 +58,22 @@ An arriving viewer looks like a join until its request is read, but they come to
 
 A session whose player has closed its connection now ends after 1.5 segments instead of 4 s. Ending it at once would be wrong: many clients open a connection for each request, and would come back through the reserve, past the join limit.
 For the same reason an answered join keeps its 4 s.
+
+## Results
+
+These ran on cores of a shared AMD EPYC virtual machine, once each unless there are several figures.
+
+| Case | cf66230 | Now |
+|---|---|---|
+| 42,000 joins at 4,000 a second on four one-core edges: neither served nor refused | 15,000 to 26,000, on another machine | 0, with 11,204 admitted and no stall |
+| Half of 4,500 viewers leave: sessions 2 s later | 4,500 | 2,339; 2,474 |
+| The same: refusals at their return | 0 | 0; 0 |
+| All connections of 4,500 phones are reset on a core that is 45% busy: stalled viewers | 3,102 | 2,727 |
+| One of three edges of phones loses 65% of its core for 8 s, with 4,855 viewers | Not run | 24% moved, no stall |
+| The same with 5,402 | Not comparable: its edge had 4,507, and was never late | 50% moved, 1,028 stalls of 266 s |
+
+**Missed.** The reset needs 2.3 s of handshakes beside the playback, which no order of service fits into the buffers. In the last row the two one-core targets needed about 3 s for 2,700 arrivals.
+On three small edges, the reserve for handshakes also ends the joins at about 38% of the CPU instead of 60%.
+
+With real processes, an overloaded CPU stepped 2, 3 and 200 viewers down in three long cases, the last after a still picture. That was before a healthy edge used its mean speed, and was not repeated.
+Behind a proxy, audiences in which every line is slow were not all admitted within 25 s. cf66230 did not run these cases on the same machine.

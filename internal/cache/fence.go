@@ -11,6 +11,9 @@ import (
 // may never deliver, and the origin that could have told the previous one may be lost with it.
 const FenceDuration = 3 * time.Second
 
+// maxFenceCount bounds the fences of the streams that a store does not hold. An origin has at most that many streams.
+const maxFenceCount = 1024
+
 // Fence keeps a relay from listing anything of a replaced writer that the granting origin does not know. That writer may still
 // deliver through an origin that has not learned of Epoch. See journal/design/storage/takeover-beside-hung-nodes.md.
 type Fence struct {
@@ -66,7 +69,10 @@ func (s *Store) SetFence(stream string, fence Fence) {
 			delete(s.fences, name)
 		}
 	}
-	if s.Stream(stream) != nil && fence.Epoch.Compare(s.fences[stream].Epoch) >= 0 {
+	// A first viewer may make this node fetch the stream, from either origin, before the fence expires.
+	_, isReplaced := s.fences[stream]
+	hasRoom := isReplaced || len(s.fences) < maxFenceCount || s.Stream(stream) != nil
+	if hasRoom && fence.Epoch.Compare(s.fences[stream].Epoch) >= 0 {
 		s.fences[stream] = expiringFence{fence, now.Add(FenceDuration)}
 	}
 }

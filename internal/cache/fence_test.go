@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,5 +39,24 @@ func TestFenceRefusesOnlyUnknownMediaOfEarlierEpochs(t *testing.T) {
 		expectSegment(2, 5, true)
 		time.Sleep(FenceDuration)
 		expectPart(1, true)
+	})
+}
+
+func TestFenceAppliesToAStreamThatTheNodeFollowsOnlyLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, fence := NewStore(Limits{ListedSegments: 6, RetainedSegments: 12}), Fence{segment.Epoch{Counter: 2}, map[string]End{"a": {MSN: 2}}}
+		store.SetFence("final", fence)
+		for _, msn := range []uint64{3, 2} {
+			record := segment.Record{Stream: "final", Rendition: "a", Kind: segment.KindMedia, MSN: msn, Epoch: segment.Epoch{Counter: 1}}
+			if sealed, err := segment.Seal(record, nil); err != nil || store.Insert(sealed) != (msn == 2) {
+				t.Errorf("segment %d: expected Insert to return %t; Seal returned %v", msn, msn == 2, err)
+			}
+		}
+		for index := range 2 * maxFenceCount {
+			store.SetFence(fmt.Sprint(index), fence)
+		}
+		if len(store.fences) != maxFenceCount {
+			t.Errorf("the store holds %d fences, expected %d", len(store.fences), maxFenceCount)
+		}
 	})
 }

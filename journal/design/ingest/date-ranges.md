@@ -40,7 +40,7 @@ The cost is that each segment's record repeats the schedule, about 7 KB for 40 i
 
 ## What remains
 
-- A tag that first appears after the last segment of a broadcast has no record to travel in.
-- A cancelled future range stays listed. Its removal from the encoder's playlist looks the same as a tag that has left the encoder's window.
-- If a takeover falls between the planned end of a break and its later `SCTE35-IN` tag, new viewers get only that tag, with the start and the duration. The seeded test found this, and permits exactly this case.
+- A tag that first appears after the last segment of a broadcast has no record to travel in ([N491](../../bugs/ingest/n491-date-range-after-last-segment.md)).
+- A cancelled future range stays listed ([N492](../../bugs/ingest/n492-cancelled-date-range-stays.md)). Its removal from the encoder's playlist looks the same as a tag that has left the encoder's window.
+- If a takeover falls between the planned end of a break and its later `SCTE35-IN` tag, new viewers get only that tag, with the start and the duration ([N490](../../bugs/ingest/n490-overrun-break-loses-its-start.md)). The seeded test found this, and permits exactly this case.
 - Only the last 2,048 tags of an encoder's playlist are read.

@@ -26,6 +26,7 @@ const (
 	invariantSavedIsFinal  invariant = "no new epoch reuses a saved MSN while both disks are intact"
 	invariantIncrement     invariant = "an expanded incremental inventory equals the complete one"
 	invariantCatchUp       invariant = "an origin holds what its healthy peer held before it is ready"
+	invariantTimer         invariant = "a writer that needs no tick does nothing at one"
 	invariantConvergence   invariant = "after the faults, one writer's segments reach every node and are saved"
 )
 

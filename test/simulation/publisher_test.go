@@ -56,7 +56,7 @@ func (c *cluster) startPublisher(self *host) {
 		p.runEvery(time.Second, func() { p.sendReport(origin, name) })
 		p.watchInventory(origin, protocol.InventoryUpdate{})
 	}
-	p.runEvery(replication.TickInterval, p.dispatch)
+	p.runEvery(replication.TickInterval, p.runTick)
 }
 
 func (p *publisherProcess) receiveSegment(group *renditionGroup, encoded encodedSegment) {

@@ -64,6 +64,8 @@ type process struct {
 	deferred  []func()
 	// resets fail the calls that the process is serving.
 	resets []*func()
+	// requestCount counts the calls that it has made.
+	requestCount int
 }
 
 type event struct {
@@ -177,6 +179,7 @@ func (p *process) kill() {
 // sendRequest is one request. serve runs on the server's present process, and calls reply at most once. finish
 // runs exactly once on a live client, with nil after a refused connection, a reset, a timeout or a nil reply.
 func sendRequest[Result any](client *process, server *host, timeout time.Duration, serve func(reply func(*Result)), finish func(*Result)) {
+	client.requestCount++
 	isFinished := false
 	complete := func(result *Result) {
 		client.run(func() {

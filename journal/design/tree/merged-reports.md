@@ -89,7 +89,7 @@ because the documented order is edges first. `TestUpgradeFromThePreviousReleaseS
 
 ## Results
 
-`bench upper-tiers` on 6 cores, with an earlier sample of 32 records on each link: an origin used 0.11 cores and received 144 kB/s. With every edge's room changing
+`bench upper-tiers` on 6 cores now gives an origin 0.11 cores and 104 kB/s received. With an earlier sample of 32 records on each link: an origin used 0.11 cores and received 144 kB/s. With every edge's room changing
 in each report it used 0.13 cores and received 331 kB/s. On virtual time, with 50 edges below each regional and ten zones, the load messages alone are 1.7 kB/s to an edge and
 89 to 103 kB/s from a regional, at 1,000 and at 2,000 edges. Announcements and framing add about 35 kB/s by calculation, and about 90 with parts of 200 ms, which would exceed the target of 150.
 

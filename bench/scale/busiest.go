@@ -69,7 +69,7 @@ func (r *hostRun) newLoadHandler(ctx context.Context) http.Handler {
 }
 
 func (r *hostRun) fetchLoad(fault phase) (busiest busiestLoad, err error) {
-	client := http.Client{Timeout: loadMeasurementTime, Transport: &http.Transport{DisableKeepAlives: true}}
+	client := http.Client{Timeout: scrapeTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
 	response, err := client.Get("http://" + r.plan.formatAddress(r.plan.Hosts[0].Name, referencePort) + "/" + fault.Name)
 	if err != nil {
 		return busiest, err

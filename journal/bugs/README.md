@@ -115,9 +115,9 @@
 - [N293: a restart within a segment still mixed or repeated parts](ingest/n293-restart-mixes-parts.md)
 - [N294: a restart after one segment was missed if its first upload was lost or slow](ingest/n294-dated-restart-lost-upload.md)
 - [N295: a restart after a short run was missed if an upload was lost (partly open)](ingest/n295-short-run-lost-upload.md)
-- [N296: an upload that was delayed until its name was reused could be misplaced (partly open)](ingest/n296-delay-of-a-name-cycle.md)
-- [N297: a restart without a discontinuity mixes byte-range parts (open)](ingest/n297-byte-range-restart.md)
-- [N298: an unpaired segment got the section of an immediate restart (partly open)](ingest/n298-immediate-restart-section.md)
+- [N296: an upload that was delayed until its name was reused could be misplaced](ingest/n296-delay-of-a-name-cycle.md)
+- [N297: a restart without a discontinuity mixes byte-range parts](ingest/n297-byte-range-restart.md)
+- [N298: an unpaired segment got the section of an immediate restart](ingest/n298-immediate-restart-section.md)
 - [N300: a pulling publisher that restarted after the broadcast reopened the stream](ingest/n300-pull-restart-revives-ended-stream.md)
 - [N302: an ended encoder with numbers from the clock was published again after an outage of its publisher](ingest/n302-clock-numbers-revive-ended-stream.md)
 - [N306: a delayed first segment misaligned the variants for the whole broadcast](ingest/n306-delayed-first-segment-misaligns-variants.md)
@@ -149,28 +149,31 @@
 - [N371: an immediate restart lost a segment of parts](ingest/n371-immediate-restart-loses-segment-of-parts.md)
 - [N374: a rejected upload at the start of a pull discarded another rendition's first segments](ingest/n374-rejected-upload-discards-another-rendition.md)
 - [N375: a rewritten header had every segment published twice](ingest/n375-rewritten-header-repeats-segments.md)
-- [N376: a segment that waits for its section can get a second encoder's key (open)](ingest/n376-waiting-segment-gets-second-encoders-key.md)
-- [N377: a second encoder of one shared variant can give another variant gaps (open)](ingest/n377-second-encoder-causes-gaps-in-unshared-variant.md)
+- [N376: a segment that waits for its section can get a second encoder's key](ingest/n376-waiting-segment-gets-second-encoders-key.md)
+- [N377: a second encoder of one shared variant can give another variant gaps](ingest/n377-second-encoder-causes-gaps-in-unshared-variant.md)
 - [N379: a constant SAMPLE-AES key before `EXT-X-MAP` lost a resumed pull's backlog](ingest/n379-sample-key-before-map-loses-backlog.md)
 - [N380: a takeover replayed an outage if the encoder's persistent connection had a round trip of over 50 ms](ingest/n380-round-trip-ends-the-backlog.md)
 - [N381: after a fast rehearsal, the publishers' timestamps differed, and a takeover froze mpv](ingest/n381-standby-keeps-rehearsal-timestamps.md)
 - [N382: after an overlapping restart, all segments could get the old process's section](ingest/n382-overlapping-restart-keeps-old-section.md)
 - [N383: a header that is rewritten before the last part is listed loses that part (open)](ingest/n383-rewritten-header-loses-last-part.md)
-- [N384: a restart within a segment of byte ranges can lose its declared discontinuity (open)](ingest/n384-byte-range-restart-loses-discontinuity.md)
-- [N386: unanswered requests for a constant SAMPLE-AES key delay a pull's parts (open)](ingest/n386-sample-key-request-delays-parts.md)
+- [N384: a restart within a segment of byte ranges can lose its declared discontinuity](ingest/n384-byte-range-restart-loses-discontinuity.md)
+- [N386: unanswered requests for a constant SAMPLE-AES key delay a pull's parts](ingest/n386-sample-key-request-delays-parts.md)
 - [N387: a resumed pull gives audio and video different discontinuity sequence numbers](ingest/n387-resumed-pull-splits-discontinuity-sequences.md)
-- [N388: a new pull's renditions start on both sides of a discontinuity (open)](ingest/n388-start-wait-splits-discontinuity-sequences.md)
+- [N388: a new pull's renditions start on both sides of a discontinuity](ingest/n388-start-wait-splits-discontinuity-sequences.md)
 - [N389: a new pull with a key file that only players parse started five segments late](ingest/n389-wrapped-key-delays-start-of-pull.md)
 - [N390: after a restart of the publisher, a wrapped key under one name stopped the stream](ingest/n390-wrapped-key-under-one-name-stalls.md)
-- [N391: a pulled segment that is retried across an encoder restart gets the later section or SAMPLE-AES key (open)](ingest/n391-retried-segment-gets-later-section.md)
+- [N391: a pulled segment that is retried across an encoder restart gets the later section or SAMPLE-AES key](ingest/n391-retried-segment-gets-later-section.md)
 - [N392: an encoder that uploads its growing file for each part stopped the stream after its restart](ingest/n392-growing-file-stops-stream.md)
 - [N393: an outage of the key at a restart left a pull's encrypted section with the old key](ingest/n393-key-outage-leaves-section-with-old-key.md)
-- [N394: a pulled segment after a restart gets the old section or SAMPLE-AES key if the new one cannot be fetched (open)](ingest/n394-failed-section-request-keeps-old-section.md)
+- [N394: a pulled segment after a restart gets the old section or SAMPLE-AES key if the new one cannot be fetched](ingest/n394-failed-section-request-keeps-old-section.md)
 - [N395: one late upload during an overlap gave the survivor the other encoder's section](ingest/n395-delayed-overlap-keeps-other-section.md)
-- [N396: a second encoder's `EXT-X-ENDLIST` leaves its section on the first one's segments (open)](ingest/n396-stopped-second-encoder-leaves-its-section.md)
+- [N396: a second encoder's `EXT-X-ENDLIST` leaves its section on the first one's segments](ingest/n396-stopped-second-encoder-leaves-its-section.md)
 - [N397: a takeover just after an outage omits what a persistent connection delivered during its catch-up](ingest/n397-catch-up-is-dated-early.md)
 - [N398: a takeover replays an outage if the encoder waits for each response on a new connection](ingest/n398-blocking-encoder-replays-outage.md)
-- [N399: an overlapping restart can still give all segments the old process's section (open)](ingest/n399-overlapping-restart-still-keeps-old-section.md)
+- [N399: an overlapping restart can still give all segments the old process's section](ingest/n399-overlapping-restart-still-keeps-old-section.md)
+- [N490: a takeover loses the start tag of a break that has overrun its plan](ingest/n490-overrun-break-loses-its-start.md)
+- [N491: a date range that follows the last segment is lost](ingest/n491-date-range-after-last-segment.md)
+- [N492: a cancelled future date range stays listed](ingest/n492-cancelled-date-range-stays.md)
 - [W14: a publisher on its own machine seemed a single point of failure](ingest/row-w14-publisher-on-its-own-machine.md)
 
 ## Storage and takeover
@@ -254,6 +257,7 @@
 - [N358: after a broadcast that ran faster than real time, the next one's dates were ahead of the clock](storage/n358-fast-rehearsal-shifts-next-broadcast.md)
 - [N359: `stream takeover` reported success on a publisher that reached no origin](storage/n359-takeover-succeeds-without-an-origin.md)
 - [N362: a failed `stream takeover` applied when the link healed](storage/n362-failed-takeover-applies-later.md)
+- [N493: a relay that did not hold the stream ignored its fence](storage/n493-no-fence-on-a-relay-without-the-stream.md)
 - [W8: numbers could fall when only a disk knew the stream](storage/row-w8-numbers-fall.md)
 - [W9: an MSN could be used twice after a split or the loss of every holder](storage/row-w9-msn-used-twice.md)
 - [W15: a takeover could wait for 30 s](storage/row-w15-takeover-waits.md)
@@ -286,6 +290,8 @@
 - [N309: an edge whose link fails in bursts serves playlists that are over 5 s old](tree/n309-reconnects-restart-the-lag.md)
 - [N336: an edge that had just opened its port answered 404 for saved segments](tree/n336-starting-edge-answers-404.md)
 - [N350: a relay that began to follow during a takeover with a skip omitted the standby's backlog](tree/n350-new-follower-omits-backlog.md)
+- [N452: after the path's MTU fell, a long link lost every batch](tree/n452-smaller-mtu-drops-every-batch.md)
+- [N453: a path that limits only UDP delays the stream again and again](tree/n453-rate-limited-udp.md)
 - [W16: does a slow relay below a slow parent leave viewers 6 s behind?](tree/row-w16-slow-relay-and-parent.md)
 
 ## Playlists and players
@@ -383,6 +389,7 @@
 - [N385: video.js froze when a draining edge redirected it to the CDN](players/n385-videojs-freezes-at-a-drain-to-the-cdn.md)
 - [N400: a JavaScript player without a backup edge ends early in a drain without room](players/n400-script-without-a-backup-ends-at-a-drain.md)
 - [N420: without a fallback name, Shaka Player freezes once both of its edges have left (open)](players/n420-shaka-ignores-pathway-clones.md)
+- [N451: a moved script's blocking reload ended in an older playlist](players/n451-moved-script-gets-an-older-playlist.md)
 - [W7: a playlist could end earlier at the backup edge or the CDN](players/row-w7-playlist-at-backup-or-cdn.md)
 - [W12: the documented container command ran no watchdog](players/row-w12-docker-run-without-watchdog.md)
 - [W22: a URI that one node has listed can get an error from another](players/row-w22-errors-for-listed-uris.md)
@@ -508,6 +515,8 @@
 - [N343: `status` confused two credential generations with one number](operation/n343-two-generations-with-one-number.md)
 - [N346: replacing an edge's machine split its pair of neighbors without a report](operation/n346-replaced-machine-splits-neighbors.md)
 - [N378: `status --check` failed for good after an edge with a neighbor was disabled and stopped](operation/n378-disabled-neighbor-fails-status.md)
+- [N450: a restarted edge adopted an anonymous session before it had the access rules](operation/n450-anonymous-session-precedes-the-rules.md)
+- [N454: an edge with an outdated file is open while no origin announces the rules](operation/n454-no-origin-announces-the-rules.md)
 - [A live upgrade with the new replication fields](operation/replication-upgrade.md)
 
 ## Tests and measurements

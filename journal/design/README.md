@@ -4,12 +4,14 @@
 
 ## Ingest
 
+- [Codec signalling](ingest/codec-signalling.md): The packager builds the sample entries from the bitstream itself, and a test compares them with ffmpeg's muxer. 20 of 26 real encodes differed before, and none does now.
 - [Uploads that a crash loses](ingest/crash-receipts.md): Write an upload's name before answering, without fsync. A crash reports what it lost; a power cut may not.
+- [Date ranges](ingest/date-ranges.md): A date range is one object, which a record lists with all of its tags or not at all. Seeded ad breaks with takeovers are whole in every playlist but for one case below, and a late hls.js viewer plays a schedule of 42 interstitials correctly.
 - [RTMP, SRT and streamed fMP4](ingest/direct-ingest.md): Libraries for the transports, own readers for the containers. A part reaches an edge after 47 ms by RTMP and 74 ms by SRT.
 - [AC-3, E-AC-3 and SCTE-35](ingest/dolby-and-cues.md): One audio group for each codec; SCTE-35 as date ranges. Browsers play the AAC beside Dolby audio.
 - [Telling an encoder restart from a late upload](ingest/encoder-restart.md): A listed body that arrives again means a restart. 8,000 generated cases pass; one case is undetectable.
 - [Frames that a connection loses](ingest/frame-losses.md): Count every dropped frame; cut holes at the shared boundaries. Frames written = published + reported.
-- [Pulling an existing origin](ingest/hls-pull.md): The puller feeds the push adapter. 6 to 8 ms more on loopback.
+- [Pulling an existing origin](ingest/hls-pull.md): **Superseded** in its local playlist by the run model. The puller feeds the push adapter. 6 to 8 ms more on loopback.
 - [Independent tracks](ingest/independent-tracks.md): Each track probes, pauses, changes and fails by itself; silence and a frozen picture fill in. No track costs another a frame; browsers play through pauses.
 - [Late variants after restarts and lost uploads](ingest/late-variants.md): Align by the encoder's listed durations and numbers. From 31 failures in 12,000 generated cases to none in 26,500.
 - [200 streams through one publisher and two origins](ingest/many-streams-ingest.md): Remove two scans under locks. 200 streams pass on 8 cores, with little slack.
@@ -19,10 +21,12 @@
 - [Part rules at any frame rate](ingest/part-rules.md): `PART-TARGET` follows only the configuration; a part may end within a frame; records carry the hold-back. Constant at any frame rate, for 24 ms of hold-back.
 - [Keeping renditions aligned without making them wait](ingest/rendition-alignment.md): One sequence number for all renditions. **Superseded** by media-timeline.
 - [Which encoder process a stored file belongs to](ingest/restored-resources.md): A stored section or key serves only an encoder that ran when it was current. No wrong file in 2,000 generated cases.
+- [One model of an encoder's run](ingest/run-model.md): A run owns its sections and keys, the newer of two runs is published, and the pull passes typed segments. Scenarios with a wrong section or key fell from 28 to 2 or 3 of 1,000 with timestamps, and to 0 with run identifiers. The code did not become smaller.
 - [A cached playlist or a restarted encoder](ingest/stale-pull.md): The bytes tell a cached playlist from a restart. No repeat at any age of the copy that we tried; one extra fetch.
 
 ## Storage and takeover
 
+- [One append-only log instead of a file per segment](storage/append-only-log.md): Append the segments of all streams to one log, fsync it once per batch, and free space by punching holes. The disk's share of an origin's CPU time fell from 18% to under 3%.
 - [Publishers that both upload all the time](storage/dual-uploads.md): Rejected: two origins that choose between two uploads give one number two segments, and a choice that they agree on is the lease again. It could save at most 0.05 s on loopback and 0.19 s at 40 ms.
 - [Epochs with two origins and no quorum](storage/epochs.md): The publisher proposes an epoch, without a quorum. Takeover with one origin down. Its lateness rule is **superseded** by lease.
 - [Incremental inventories](storage/incremental-inventories.md): Send only the changed entries. 7.3 to 8.9 ms of CPU per segment instead of 8.6 to 10.8.
@@ -45,12 +49,16 @@
 - [The CPU cost of a hop](tree/hop-cost.md): Fewer wake-ups, and timer slack. 0.008 to 0.009 cores per edge instead of 0.020; with parts, 974 nodes need 89% of one machine.
 - [The delay of a hop](tree/hop-delay.md): BBR, restarted between bursts; store and forward. p99 of about 210 ms over four 40 ms hops; cut-through gains 13 ms and is off.
 - [The cost of an idle node](tree/idle-cost.md): Align periodic work to one timer grid. An idle edge uses 0.96% of a core instead of 1.45%. Its heartbeat interval is **superseded** by hop-cost.
-- [Long links](tree/long-links.md): Erasure-coded UDP below TLS on links of 20 ms or more. Over four hops of 160 ms with 1% loss, the p99 fell from 3.1 s to 0.36 s.
+- [Streams that do not wait for each other](tree/independent-streams.md): Give each stream its own lock and timer on the publisher, and remove the scans of all streams under the origin's lock.
+- [Streams that share a slow link](tree/link-sharing.md): Frames and unsent bytes of about 10 ms each, instead of priorities. Beside a stream that exceeds a link of 10 Mbit/s, a small one plays with a p99 of 0.2 s, where it was refused.
+- [Long links](tree/long-links.md): Erasure-coded UDP below TLS, on links of 20 ms or more. Over four hops of 160 ms with 1% loss the p99 is 0.4 s, against 2.5 to 4.8 s before and 1.5 s with tuned TCP.
 - [Many streams on one cluster](tree/many-streams.md): Plan one stream at a time. A relay's CPU time halves at 50 streams; many-streams-ingest continues it.
+- [Merged reports](tree/merged-reports.md): Health travels as changes, loads as one sum per zone, and details on request. Above 10,000 emulated edges an origin uses 0.11 to 0.13 cores.
 - [Failover under overload](tree/overload.md): Timeouts grow with the announced scheduling delay. 0 to 2 failovers instead of about 1,100. Its formula is **superseded** by failover-by-progress.
 - [Parent ranking](tree/parent-ranking.md): Stable matching on a rendezvous hash. 15 edges per regional; a failure adds 1 or 2 to a sibling.
 - [Parts through the tree](tree/parts.md): Relay verified parts, then only the rest of the segment. No cost for streams without parts; 1.16 times nginx's efficiency, against a target of 2.
 - [The protocol between nodes](tree/peer-protocol.md): One HTTP/2 connection, exact numbers, one goroutine for all fetches. A failover needs no handshake.
+- [Queries down the tree, and probes in a stall](tree/tree-queries.md): Heads and status are asked for on the existing connections, and answers stream up. Only the highest tier in doubt probes. A stall no longer raises the tree's CPU use.
 
 ## Playlists and players
 
@@ -79,24 +87,26 @@
 ## Admission and routing
 
 - [Finding an edge's capacity without being told](capacity/admission-controller.md): Infer capacity from transfer times and a ramp. **Superseded** by reservations.
-- [Routing by arrival rates](capacity/arrival-rates.md): Joins, moves and returns each take a share of their target's arrival rate. That replaced seven rules, but not their lines. Most of the gain in stability is admission's.
+- [Routing by arrival rates](capacity/arrival-rates.md): Joins, moves and returns each take a share of their target's arrival rate. That replaced six rules, but not their lines. Most of the gain in stability is admission's.
 - [Thirty days of audience figures](capacity/audience-retention.md): Fold old counters into a sum, and subtract the expired curve. A daily stream shows 30 days of sessions instead of 120.
 - [Counting and revoking viewers without a coordinator](capacity/audience.md): Rising counters; admit first and end the oldest session later. Under 0.5% of an edge's CPU time.
 - [One authorization step](capacity/authorization.md): Parse the route, authorize, then dispatch. Revocation holds on five routes instead of three; a token has one spelling.
+- [One budget, and one decision](capacity/budget-model.md): Price bytes, requests and connections, and shed only what exceeds the present budget. An edge of phones that lost 65% of its CPU moved 24% of them without a stall, where it used to move all.
 - [Serving downstream caches](capacity/cdn.md): URLs without a session, with reserved bandwidth. 1,000 viewers through a cache, without a stall.
 - [A simulation of the whole fleet](capacity/fleet-simulation.md): The real policy runs on virtual time with measured costs. It reproduced the evacuation at `697b319f`, and the collapse only in part. It is optimistic about noisy machines.
-- [Tell a shared bottleneck from the viewers' own lines](capacity/hidden-bottlenecks.md): Find a full link by its constant rate, and a full proxy by the lines that it slows. No refusal on slow lines, against about 800. A surge on a traffic shaper or a proxy still stalls viewers.
+- [Tell a shared bottleneck from the viewers' own lines](capacity/hidden-bottlenecks.md): Find a full link by its constant rate, and a full proxy by the lines that it slows. No refusal on slow lines, against about 800. A surge on a traffic shaper or a proxy still stalls viewers. Its rule for a proxy is **Superseded** by proven-rate.
 - [Stalls behind the edge's own queue](capacity/interface-queue.md): Keep TCP from starving viewers behind the edge's own queue. Stalled viewers on a full link fell from 6 to 13 to at most 2 of 160.
-- [Admit at once, and act on lateness](capacity/lateness.md): Admit at once, fill 73%, and move viewers when a backlog grows. Half the constants, and startup p99 0.4 s instead of 2 to 10 s with slow readers. A surge behind a proxy is no longer held back.
+- [Admit at once, and act on lateness](capacity/lateness.md): Admit at once, fill 73%, and move viewers when a backlog grows. Half the constants, and startup p99 0.4 s instead of 2 to 10 s with slow readers. A surge behind a proxy is no longer held back. Its estimate of the CPU is **Superseded** by budget-model.
 - [The remaining stalls and false refusals of a full edge](capacity/overload-stalls.md): Protect the second segment, repeat undecided joins, and spread restarts after a pause. No false refusal at a cold edge; 1 or 2 viewers still stall after some pauses.
+- [One rule behind a proxy](capacity/proven-rate.md): Joins fill 73% of the rate that viewers have provably received, and one set of timed downloads replaces four estimators. 15,000 phones on loopback had no refusal instead of 7,883. Overloads stall about as rarely as before.
 - [Admission by reservation](capacity/reservations.md): Sessions reserve their peak rate; only capacity is measured. 85 to 90% of a link is used instead of 81 to 261%. Its estimators are **superseded** by lateness.
 - [Restarting a full edge's viewers after a pause](capacity/restart-after-pause.md): Withhold a stalled player's last byte until everybody has a segment; shed a CPU by work. Buffers of 0.4 s instead of 0.1 s after a pause. Viewers still stalled in 10 of 165 runs. **Superseded** by lateness.
-- [Routing by zone, without held slots](capacity/routing-by-zone.md): Loads stay in their zone, one summary leaves it, and no slot is held. No refusal at 200,000 joins a second until 99.9% full (simulated). Its rules for late edges are **superseded** by arrival-rates.
+- [Routing by zone, without held slots](capacity/routing-by-zone.md): Loads stay in their zone, one summary leaves it, and no slot is held. No refusal at 200,000 joins a second until 99.9% full (simulated). Its rules for late edges are **superseded** by arrival-rates. Its transport of reports is **superseded** by merged-reports.
 - [Routing joins on old figures](capacity/routing-joins.md): Draw by room, and hold a slot before the last redirect. **Superseded** by routing-by-zone.
 - [Leaving a lagging edge, and returning](capacity/routing-lag.md): An edge forwards its sessions from a lag of 1.5 segments. A throttled edge stalls no viewer of whole segments.
 - [How an edge learns the other edges' room](capacity/routing-loads.md): Versioned load records travel through the tree. Every edge knows of a silent zone after 1.0 s (simulated). Its digests are **superseded** by routing-by-zone.
 - [Moving a session any number of times](capacity/routing-sessions.md): Two listed edges, each of which serves or forwards. A lost zone's 115,830 sessions all fit (simulated); a hang costs one timeout.
-- [Leaving an edge that has lost most of its CPU](capacity/slow-edge.md): Reloads are answered as fast as their segments can be sent. A loss of 75% of the CPU costs 0 to 2 stall seconds instead of 1 to 309. Its rules for moves are **superseded** by arrival-rates.
+- [Leaving an edge that has lost most of its CPU](capacity/slow-edge.md): Reloads are answered as fast as their segments can be sent. A loss of 75% of the CPU costs 0 to 2 stall seconds instead of 1 to 309. Its rules for moves are **superseded** by arrival-rates and budget-model.
 - [Answering every join when TLS handshakes exceed the CPU](capacity/tls-overload.md): Queue handshakes behind viewers. Every join got an answer. **Superseded** by order-of-service and reservations.
 - [Keep a traffic shaper's queue in the edge](capacity/traffic-shaper.md): Keep a traffic shaper's queue in the edge, and let first segments wait for it. A surge stalls for seconds or not at all, instead of up to 500 s. Behind a proxy, a surge cannot be told from slow lines in time.
 - [Sessions, backups and draining](capacity/viewer-sessions.md): The session is a signed path element. One rendered playlist serves everyone. Its choice of backups is **superseded** by routing-sessions.
@@ -127,7 +137,7 @@
 - [A JWT secret is declared, not detected](operation/jwt-key-types.md): Separate lists for public keys and secrets. No key file can act as a secret; one upgrade step.
 - [Reading the manual without the source](operation/manual-reading.md): Rewrite what a model that had not seen the source misread. Eight wrong conclusions, and six statements that the source contradicted.
 - [Rolling restart](operation/rolling-restart.md): A draining edge waits 2 s for a backup. 0 failed requests instead of 33.
-- [Status of 974 nodes](operation/status.md): Ask the top tiers in parallel. One 800 ms timeout covers 974 nodes.
+- [Status of 974 nodes](operation/status.md): Ask the top tiers in parallel. One 800 ms timeout covers 974 nodes. The summaries that every node sent to the origins are **superseded** by tree-queries.
 
 ## Tests and measurements
 

@@ -1,6 +1,6 @@
 # One budget, and one decision
 
-> Price bytes, requests and connections, and shed only what exceeds the present budget. An edge of phones that lost 65% of its CPU moved 24% of them without a stall, where it used to move all.
+> Price bytes, requests and connections, and shed only what exceeds the present budget. An edge of phones that lost 60% of its CPU kept 30 to 49% of them, where it used to keep none.
 
 This replaces the CPU's estimators of [lateness](lateness.md) and the rules for which viewers move in [slow-edge](slow-edge.md). [proven-rate](proven-rate.md) has the part behind a proxy,
 and [arrival-rates](arrival-rates.md) what the other edges do with the result. [The manual](../../../docs/admission.md#the-model) states the model.
@@ -72,7 +72,17 @@ These ran on cores of a shared AMD EPYC virtual machine, once each unless there 
 | One of three edges of phones loses 65% of its core for 8 s, with 4,855 viewers | Not run | 24% moved, no stall |
 | The same with 5,402 | Not comparable: its edge had 4,507, and was never late | 50% moved, 1,028 stalls of 266 s |
 
-**Missed.** The reset needs 2.3 s of handshakes beside the playback, which no order of service fits into the buffers. In the last row the two one-core targets needed about 3 s for 2,700 arrivals.
+One of six one-core edges lost 60% of its CPU for 8 s, with 30,000 phones, in alternating runs. The host took 200 to 400 core-seconds from each run of the first two pairs, which overloaded every edge, and under 4 from the last.
+
+| Pair | cf66230: admitted; share that the edge kept; stalls after the fault began | Now |
+|---|---|---|
+| 1 | 23,808; 0%; 1,809 | 29,994; 30%; 45,637 |
+| 2 | 28,172; 0%; 47,842, of which 17,374 over 10 s after the fault | 29,993; 49%; 5 |
+| 3 | 30,000; 0%; 17 | 30,000; 38%; 0 |
+
+The new version had no stall later than 10 s after the fault. The edge filled up again where joins were waiting, and otherwise kept its smaller audience.
+
+**Missed.** The reset needs 2.3 s of handshakes beside the playback, which no order of service fits into the buffers. With 5,402 viewers, the two one-core targets needed about 3 s for 2,700 arrivals.
 On three small edges, the reserve for handshakes also ends the joins at about 38% of the CPU instead of 60%.
 
 With real processes, an overloaded CPU stepped 2, 3 and 200 viewers down in three long cases, the last after a still picture. That was before a healthy edge used its mean speed, and was not repeated.

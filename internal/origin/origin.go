@@ -30,6 +30,13 @@ import (
 // DefaultIdleTimeout is how long a stream without input stays playable.
 const DefaultIdleTimeout = time.Hour
 
+const (
+	// unsavedAgePerStream keeps the share of the CPU that counting unsaved segments takes from growing with the streams.
+	unsavedAgePerStream = 2 * time.Millisecond
+	// maxScanDuration bounds the time for which that count delays an upload.
+	maxScanDuration = time.Millisecond
+)
+
 // Options configure an Origin.
 type Options struct {
 	// Directory holds the window and the epochs.
@@ -106,6 +113,10 @@ type Origin struct {
 	clocks     publisherClocks
 	// restoredCount is the number of segments that were read from the disk.
 	restoredCount int
+	// unsavedCount is the result of countUnsaved until unsavedCountExpiresAt.
+	unsavedCount          int
+	unsavedCountExpiresAt time.Time
+	isCountingUnsaved     bool
 }
 
 // Open locks the directory, mounts the routes and starts the recovery, which continues in the background.
@@ -175,18 +186,32 @@ func (o *Origin) GetStatus() Status {
 	}
 	for _, candidate := range o.neighbors {
 		if candidate.IsOrigin {
-			status.UnsavedSegments = o.replica.CountUnsaved(time.Now(), o.yieldLock)
+			status.UnsavedSegments = o.countUnsaved()
 			break
 		}
 	}
 	return status
 }
 
-// yieldLock lets the waiters for o.mu, which the caller holds, interrupt a scan of all streams.
-func (o *Origin) yieldLock() {
-	o.mu.Unlock()
-	runtime.Gosched()
-	o.mu.Lock()
+// countUnsaved is replica.Replica.CountUnsaved, at most unsavedAgePerStream old. The caller holds o.mu, which others
+// may take after each maxScanDuration. Those who call it meanwhile get the previous result.
+func (o *Origin) countUnsaved() int {
+	now := time.Now()
+	if o.isCountingUnsaved || now.Before(o.unsavedCountExpiresAt) {
+		return o.unsavedCount
+	}
+	o.isCountingUnsaved, o.unsavedCountExpiresAt = true, now
+	lockedAt := now
+	o.unsavedCount = o.replica.CountUnsaved(now, func() {
+		if o.unsavedCountExpiresAt = o.unsavedCountExpiresAt.Add(unsavedAgePerStream); time.Since(lockedAt) > maxScanDuration {
+			o.mu.Unlock()
+			runtime.Gosched()
+			o.mu.Lock()
+			lockedAt = time.Now()
+		}
+	})
+	o.isCountingUnsaved = false
+	return o.unsavedCount
 }
 
 // ListSources returns, by stream, its sources and the renditions in which its writer's deliveries are behind.

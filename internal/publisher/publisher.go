@@ -62,6 +62,8 @@ type Publisher struct {
 	metrics    *metrics
 	problems   *problemLog
 	handler    http.Handler
+	// snapshotSlots has an element for each snapshot that is being written.
+	snapshotSlots chan struct{}
 	// receiptDirectory holds the receipt file of each stream.
 	receiptDirectory string
 	// requiresToken is true if requests need a stream's ingest token.
@@ -89,7 +91,7 @@ type Publisher struct {
 func newPublisher(options Options, cluster *config.Cluster, origins replicator, problems *problemLog, registry *prometheus.Registry) (*Publisher, error) {
 	publisher := &Publisher{
 		replicator: origins, snapshots: snapshotStore{filepath.Join(options.DataDirectory, "encoders"), time.Now(), map[string]bool{}},
-		logger: options.Logger, problems: problems, requiresToken: options.RequireToken,
+		logger: options.Logger, problems: problems, requiresToken: options.RequireToken, snapshotSlots: make(chan struct{}, maxSnapshotWriteCount),
 		closing: make(chan struct{}), streams: map[string]*stream{}, receiptDirectory: filepath.Join(options.DataDirectory, "receipts"),
 	}
 	publisher.cluster.Store(cluster)

@@ -21,6 +21,9 @@ const (
 	snapshotSuffix = ".v1.json"
 	// maxSnapshotCount bounds the snapshot files. The least recently written are deleted at start.
 	maxSnapshotCount = 4 * maxStreamCount
+	// maxSnapshotWriteCount bounds the threads and the share of the disk that snapshots take from the spool. A stream
+	// that waits for its turn then writes only its newest one.
+	maxSnapshotWriteCount = 8
 )
 
 // snapshot is the content of a stream's file. The JSON object has the fields of both parts.

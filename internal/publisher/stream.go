@@ -377,11 +377,13 @@ func (s *stream) saveSnapshots() {
 			}
 		case <-retry:
 		}
+		s.publisher.snapshotSlots <- struct{}{}
 		s.mu.Lock()
 		current := snapshot{s.uploads.TakeSnapshot(), s.timeline.TakeSnapshot()}
 		s.mu.Unlock()
 		retry = nil
-		if err := s.publisher.snapshots.save(s.name, current); err != nil {
+		err := s.publisher.snapshots.save(s.name, current)
+		if <-s.publisher.snapshotSlots; err != nil {
 			s.publisher.problems.reportProblem(s.name, err.Error())
 			retry = time.After(snapshotRetryInterval)
 		}

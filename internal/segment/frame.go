@@ -10,6 +10,7 @@ import (
 	"io"
 	"slices"
 	"strconv"
+	"unique"
 )
 
 // A frame is a segment's form on the wire and on disk:
@@ -173,14 +174,23 @@ func checkSizes(recordSize, bodySize uint64) error {
 
 // decodeFrame builds the segment from the encoded record, so that the sealer and every reader see equal fields.
 func decodeFrame(frame []byte, recordSize int) (*Segment, error) {
-	record, body := frame[preambleSize:preambleSize+recordSize], frame[preambleSize+recordSize:]
-	decoded := &Segment{Body: body, Digest: Digest(frame[digestOffset:preambleSize]), frame: frame}
-	if err := json.Unmarshal(record, &decoded.Record); err != nil {
+	var record Record
+	if err := json.Unmarshal(frame[preambleSize:preambleSize+recordSize], &record); err != nil {
 		return nil, fmt.Errorf("decode record: %w", err)
 	}
-	if err := decoded.validate(len(body)); err != nil {
+	if err := record.validate(len(frame) - preambleSize - recordSize); err != nil {
 		return nil, fmt.Errorf("invalid record: %w", err)
 	}
-	decoded.fileName = formatFileName(strconv.FormatUint(decoded.MSN, 10)+"-", decoded.Digest, decoded.Extension)
-	return decoded, nil
+	// Every walk through a window compares the epochs. A copy for each record would cost a cache miss for each.
+	record.Epoch.Publisher = unique.Make(record.Epoch.Publisher).Value()
+	return newSegment(record, frame, recordSize), nil
+}
+
+// newSegment returns the segment of frame, whose decoded record is record.
+func newSegment(record Record, frame []byte, recordSize int) *Segment {
+	digest := Digest(frame[digestOffset:preambleSize])
+	return &Segment{
+		Record: record, Body: frame[preambleSize+recordSize:], Digest: digest, frame: frame,
+		fileName: formatFileName(strconv.FormatUint(record.MSN, 10)+"-", digest, record.Extension),
+	}
 }

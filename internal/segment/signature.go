@@ -93,7 +93,9 @@ func (s *Segment) Sign(signer Signer) (*Segment, error) {
 
 // AttachSignature is Sign with a result of BuildSignature. It fails if that belongs to another frame.
 func (s *Segment) AttachSignature(signature string) (*Segment, error) {
-	return attachSignature(s, s.frame, signature, decodeFrame)
+	return attachSignature(s, s.frame, signature, func(frame []byte, recordSize int) (*Segment, error) {
+		return newSegment(s.Record, frame, recordSize), nil // The signature is no field of Record.
+	})
 }
 
 // Sign is like Segment.Sign.

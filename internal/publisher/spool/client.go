@@ -124,10 +124,10 @@ type Client struct {
 	reservedAt map[[2]string]time.Time
 }
 
-// originLink is the connection to one origin. Client.mu guards status, reservations, otherEncoderStreams, openStreams and endingStreams.
+// originLink is what the streams share of one origin. Client.mu guards status, reservations, otherEncoderStreams, openStreams and endingStreams.
 type originLink struct {
-	*protocol.Connection
 	Origin
+	connections  connectionPool
 	status       OriginStatus
 	reservations map[string]int64
 	// otherEncoderStreams is from the answer to the last report, and empty if that failed.
@@ -204,14 +204,14 @@ func (c *Client) replaceOrigins(configured []Origin) {
 		return true
 	})
 	for _, origin := range configured {
-		if findOrigin(c.origins, origin.Name) != nil || c.ctx.Err() != nil {
+		isPresent := slices.ContainsFunc(c.origins, func(present *originLink) bool { return present.Name == origin.Name })
+		if isPresent || c.ctx.Err() != nil {
 			continue
 		}
-		added := &originLink{Connection: protocol.NewConnection(origin.Address, origin.TLS), Origin: origin, status: OriginStatus{Name: origin.Name}}
+		added := &originLink{Origin: origin, connections: connectionPool{origin: origin}, status: OriginStatus{Name: origin.Name}}
 		added.ctx, added.cancel = context.WithCancel(c.ctx)
-		added.CarriesMedia = true
 		added.reportConnection = protocol.NewConnection(origin.Address, origin.TLS)
-		context.AfterFunc(added.ctx, added.Close)
+		context.AfterFunc(added.ctx, added.connections.close)
 		context.AfterFunc(added.ctx, added.reportConnection.Close)
 		c.origins = append(c.origins, added)
 		c.group.Go(func() { c.sendReports(added) })
@@ -331,16 +331,6 @@ func (c *Client) listOrigins() []*originLink {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.origins
-}
-
-// findOrigin returns the named element of origins, or nil.
-func findOrigin(origins []*originLink, name string) *originLink {
-	for _, origin := range origins {
-		if origin.Name == name {
-			return origin
-		}
-	}
-	return nil
 }
 
 // generateID returns 50 random bits as letters and digits.

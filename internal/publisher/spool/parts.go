@@ -43,7 +43,7 @@ func (c *Client) ObservePartSupply(streamName string, target time.Duration) {
 	s.writer.ObservePartSupply(target, time.Now())
 }
 
-func (c *Client) sendPartUpload(ctx context.Context, s *stream, origin *originLink, upload writer.PartUpload) (apply func()) {
+func (c *Client) sendPartUpload(ctx context.Context, s *stream, origin *streamLink, upload writer.PartUpload) (apply func()) {
 	ctx, cancel := context.WithTimeout(ctx, protocol.UploadTimeout)
 	defer cancel()
 	response := new(replication.UploadResponse)
@@ -54,7 +54,7 @@ func (c *Client) sendPartUpload(ctx context.Context, s *stream, origin *originLi
 	return func() { s.writer.FinishPartUpload(upload, response) }
 }
 
-func (c *Client) sendClosure(s *stream, origin *originLink, request writer.ClosureRequest) {
+func (c *Client) sendClosure(s *stream, origin *streamLink, request writer.ClosureRequest) {
 	ctx, cancel := context.WithTimeout(origin.ctx, writer.ClosureTimeout)
 	defer cancel()
 	response := new(replication.UploadResponse)

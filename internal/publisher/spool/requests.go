@@ -31,25 +31,25 @@ func (c *Client) dispatch(s *stream) {
 	}
 	now := time.Now()
 	for _, upload := range s.writer.StartUploads(now) {
-		origin := findOrigin(s.origins, upload.Origin)
+		origin := s.findLink(upload.Origin)
 		c.startInOrder(s, origin, upload.Segment.Rendition, func(ctx context.Context) func() { return c.sendUpload(ctx, s, origin, upload) })
 	}
 	for _, upload := range s.writer.StartPartUploads() {
-		origin := findOrigin(s.origins, upload.Origin)
+		origin := s.findLink(upload.Origin)
 		c.startInOrder(s, origin, upload.Parts[0].Rendition, func(ctx context.Context) func() { return c.sendPartUpload(ctx, s, origin, upload) })
 	}
 	for _, probe := range s.writer.StartProbes(now) {
-		origin := findOrigin(s.origins, probe.Origin)
+		origin := s.findLink(probe.Origin)
 		c.group.Go(func() { c.sendProbe(s, origin, probe) })
 	}
-	for _, origin := range s.origins {
+	for _, origin := range s.links {
 		if claim, isDue := s.writer.StartClaim(origin.Name, now); isDue {
 			requested := s.takeover
 			c.group.Go(func() { c.sendClaim(s, origin, claim, requested) })
 		}
 	}
 	for _, request := range s.writer.StartClosures(now) {
-		origin := findOrigin(s.origins, request.Origin)
+		origin := s.findLink(request.Origin)
 		c.group.Go(func() { c.sendClosure(s, origin, request) })
 	}
 	s.cancelEndedPresences()
@@ -73,7 +73,7 @@ func (c *Client) dispatch(s *stream) {
 
 // applyResult passes the result of a request to a stream's writer. It returns false instead if the
 // stream or the origin has been removed meanwhile.
-func (c *Client) applyResult(s *stream, origin *originLink, apply func()) (isApplied bool) {
+func (c *Client) applyResult(s *stream, origin *streamLink, apply func()) (isApplied bool) {
 	s.update(func(s *stream) {
 		if isApplied = origin.ctx.Err() == nil; isApplied {
 			apply()
@@ -84,7 +84,7 @@ func (c *Client) applyResult(s *stream, origin *originLink, apply func()) (isApp
 }
 
 // sendClaim uses requested only if claim.IsForced.
-func (c *Client) sendClaim(s *stream, origin *originLink, claim replication.Claim, requested *takeover) {
+func (c *Client) sendClaim(s *stream, origin *streamLink, claim replication.Claim, requested *takeover) {
 	ctx, cancel := newClaimContext(origin.ctx)
 	defer cancel()
 	if claim.IsForced {
@@ -106,7 +106,7 @@ func (c *Client) sendClaim(s *stream, origin *originLink, claim replication.Clai
 }
 
 // startInOrder runs send behind the rendition's uploads in flight. send makes one request, and returns the argument of applyResult.
-func (c *Client) startInOrder(s *stream, origin *originLink, rendition string, send func(context.Context) (apply func())) {
+func (c *Client) startInOrder(s *stream, origin *streamLink, rendition string, send func(context.Context) (apply func())) {
 	ctx, finish := origin.uploads.Enqueue(origin.ctx, [2]string{s.name, rendition})
 	c.group.Go(func() {
 		apply := send(ctx)
@@ -114,7 +114,7 @@ func (c *Client) startInOrder(s *stream, origin *originLink, rendition string, s
 	})
 }
 
-func (c *Client) sendUpload(ctx context.Context, s *stream, origin *originLink, upload writer.Upload) (apply func()) {
+func (c *Client) sendUpload(ctx context.Context, s *stream, origin *streamLink, upload writer.Upload) (apply func()) {
 	ctx, cancel := context.WithTimeout(ctx, protocol.UploadTimeout)
 	defer cancel()
 	query := url.Values{
@@ -135,13 +135,13 @@ func (c *Client) sendUpload(ctx context.Context, s *stream, origin *originLink, 
 	}
 	return func() {
 		if response != nil && response.IsOverBudget() {
-			c.applyOverrun(origin, upload.Segment, response.Reservations)
+			c.applyOverrun(origin.originLink, upload.Segment, response.Reservations)
 		}
 		s.writer.FinishUpload(upload, response, time.Now())
 	}
 }
 
-func (c *Client) sendProbe(s *stream, origin *originLink, probe writer.Probe) {
+func (c *Client) sendProbe(s *stream, origin *streamLink, probe writer.Probe) {
 	ctx, cancel := context.WithTimeout(origin.ctx, probe.Timeout)
 	defer cancel()
 	err := origin.Call(ctx, http.MethodPut, protocol.ProbePath, gatherFrames(probe.Segments), &struct{}{})
@@ -158,7 +158,7 @@ func gatherFrames[Sealed interface{ Frame() []byte }](items []Sealed) *net.Buffe
 }
 
 // watchInventory keeps a writer informed of what one origin holds, until either is removed.
-func (c *Client) watchInventory(s *stream, origin *originLink) {
+func (c *Client) watchInventory(s *stream, origin *streamLink) {
 	var update protocol.InventoryUpdate
 	for isAttached := true; isAttached; {
 		var err error
@@ -224,7 +224,7 @@ func (c *Client) buildReport(origin *originLink) (report protocol.Report) {
 		if condition, isSupplying := s.writer.GetEncoderCondition(time.Now()); isSupplying {
 			report.Encoders[s.name] = condition
 		}
-		if slices.Contains(s.origins, origin) && s.writer.LacksParts(origin.Name) {
+		if s.findLink(origin.Name) != nil && s.writer.LacksParts(origin.Name) {
 			report.StreamsLackingParts = append(report.StreamsLackingParts, s.name)
 		}
 	})

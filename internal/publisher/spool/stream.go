@@ -25,8 +25,8 @@ type stream struct {
 	// mu guards the remaining fields. Its holder may take Client.mu.
 	mu     sync.Mutex
 	writer *writer.Writer
-	// origins holds those that writer knows.
-	origins []*originLink
+	// links holds one for each origin that writer knows.
+	links []*streamLink
 	// timer calls runTimer at timerDueAt, which is zero once it has fired.
 	timer      *time.Timer
 	timerDueAt time.Time
@@ -146,6 +146,7 @@ func (s *stream) runTimer() {
 		c.dispatch(s)
 		return
 	}
+	s.attachOrigins(nil)
 	c.mu.Lock()
 	delete(c.streams, s.name)
 	c.mu.Unlock()
@@ -154,20 +155,35 @@ func (s *stream) runTimer() {
 
 // attachOrigins makes the stream replicate to exactly origins. The caller holds s.mu.
 func (s *stream) attachOrigins(origins []*originLink) {
-	for _, origin := range s.origins {
-		if !slices.Contains(origins, origin) {
-			s.writer.RemoveOrigin(origin.Name)
+	s.links = slices.DeleteFunc(s.links, func(link *streamLink) bool {
+		if slices.Contains(origins, link.originLink) {
+			return false
 		}
-	}
+		s.writer.RemoveOrigin(link.Name)
+		link.release()
+		return true
+	})
 	for _, origin := range origins {
-		if slices.Contains(s.origins, origin) {
+		if s.findLink(origin.Name) != nil {
 			continue
 		}
+		added := &streamLink{originLink: origin}
+		added.Connection, added.release = origin.connections.acquire()
+		s.links = append(s.links, added)
 		if s.writer.AddOrigin(origin.Name); origin.ctx.Err() == nil {
-			s.client.group.Go(func() { s.client.watchInventory(s, origin) })
+			s.client.group.Go(func() { s.client.watchInventory(s, added) })
 		}
 	}
-	s.origins = origins
+}
+
+// findLink returns the link to the named origin, or nil. The caller holds s.mu.
+func (s *stream) findLink(originName string) *streamLink {
+	for _, link := range s.links {
+		if link.Name == originName {
+			return link
+		}
+	}
+	return nil
 }
 
 // CountSpooledBytes implements writer.Spool.

@@ -119,7 +119,7 @@ func (r *Replica) ListOpenStreams() map[string]segment.Epoch {
 	epochs := map[string]segment.Epoch{}
 	for name, stream := range r.streams {
 		for _, rendition := range stream.renditions {
-			if newest := rendition.segments.GetNewest(); newest != nil && newest.Kind == segment.KindMedia && newest.Epoch.Compare(epochs[name]) > 0 {
+			if newest := rendition.newest; newest != nil && newest.Kind == segment.KindMedia && newest.Epoch.Compare(epochs[name]) > 0 {
 				epochs[name] = newest.Epoch
 			}
 		}

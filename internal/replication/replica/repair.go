@@ -341,12 +341,11 @@ func (r *Replica) CountUnsaved(now time.Time, pause func()) (unsavedCount int) {
 
 func (r *Replica) countUnsavedSegments(stream *replicaStream, now time.Time) (unsavedCount int) {
 	for name, rendition := range stream.renditions {
-		newest := rendition.segments.GetNewest()
 		for _, record := range slices.Backward(rendition.segments) {
 			if rendition.segments[len(rendition.segments)-1].MSN-record.MSN >= uint64(r.options.Cache.Limits().ListedSegments) {
 				break
 			}
-			isBeingSaved := record == newest && now.Sub(rendition.storedAt) < time.Second
+			isBeingSaved := record == rendition.newest && now.Sub(rendition.storedAt) < time.Second
 			if !isBeingSaved && r.countCopies(stream, name, record) < replication.SavedCopyCount {
 				unsavedCount++
 			}

@@ -137,6 +137,8 @@ type replicaStream struct {
 
 type replicaRendition struct {
 	segments replication.History
+	// newest is segments.GetNewest(), for the scans of all streams.
+	newest   *segment.Segment
 	floor    uint64
 	storedAt time.Time
 	// createdAt is when the first of the present segments arrived.
@@ -283,7 +285,7 @@ func (r *Replica) storeSegment(added *segment.Segment, now time.Time) replicatio
 	rendition.segments, rendition.storedAt = rendition.segments.Insert(added), now
 	position := replication.DescribeSegment(added).GetPosition(added.Rendition)
 	stream.receipts.addReceipt(added.Epoch.GetPublisherID(), position)
-	if rendition.segments.GetNewest() == added {
+	if rendition.newest = rendition.segments.GetNewest(); rendition.newest == added {
 		stream.deliveredAt = now // mergeProgress misses a record that is copied after its writer was fenced.
 	}
 	// The record renews the lease with its exact duration before its position would with an estimate.

@@ -229,6 +229,9 @@ func (r *Replica) dropEvicted(streamName, renditionName string, rendition *repli
 		}
 		return true
 	})
+	if hasSuperseded || !slices.Contains(rendition.segments, rendition.newest) {
+		rendition.newest = rendition.segments.GetNewest()
+	}
 }
 
 func (r *Replica) expireRendition(streamName, renditionName string, rendition *replicaRendition) {

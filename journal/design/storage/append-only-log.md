@@ -1,6 +1,6 @@
 # One append-only log instead of a file per segment
 
-> Append the segments of all streams to one log, fsync it once per batch, and free space by punching holes. The disk's share of an origin's CPU time fell from 18% to under 3%.
+> Append the segments of all streams to one log, fsync it once per batch, and free space by punching holes. The disk's share of an origin's CPU time fell from 18% to 2%.
 
 ## Problem
 

@@ -58,6 +58,22 @@ const createLoadPolicy = (maxTimeToFirstByteMs) => {
 };
 
 /**
+ * An edge holds a steering request, and answers it for the pathway that it names. If the player has failed over
+ * meanwhile, that answer would return it to the edge that it has left. hls.js applies the list after this event.
+ * @param {import('hls.js').default} hls
+ * @param {import('hls.js').SteeringManifestLoadedData} loaded
+ */
+function keepNewerPathway(hls, { steeringManifest, url }) {
+  const priority = steeringManifest['PATHWAY-PRIORITY'];
+  const currentPathway = hls.loadLevelObj?.pathwayId ?? '';
+  const requestedPathway = new URL(url).searchParams.get('_HLS_pathway') ?? currentPathway;
+  const index = priority.indexOf(currentPathway);
+  if (requestedPathway !== currentPathway && index > 0) {
+    priority.unshift(...priority.splice(index, 1));
+  }
+}
+
+/**
  * Reports a request without a response with no status instead of 0. After status 0, hls.js retries nothing
  * until navigator.onLine is true, and a browser can report false although it reaches the edges.
  */
@@ -247,6 +263,7 @@ class PlaybackSession {
     });
     this.hls.on(Hls.Events.LEVEL_LOADED, (_event, loaded) => this.#observePlaylist(loaded));
     this.hls.on(Hls.Events.LEVEL_UPDATED, (_event, { level }) => leaveStoppedLevel(this.hls, level));
+    this.hls.on(Hls.Events.STEERING_MANIFEST_LOADED, (_event, loaded) => keepNewerPathway(this.hls, loaded));
     this.hls.on(Hls.Events.ERROR, (_event, error) => this.#handleError(error));
     restorePartsAfterFlushes(this.hls, video);
     restartDecoderAfterOverwrites(this.hls, video);

@@ -57,8 +57,14 @@ its worst segment in 12 s.
 | First four changes | 1,000, 300 of them watched | 15,351 | | |
 | All | 600 | 380 | 2.2 | 1.0 |
 | All | 1,000, 300 of them watched | 3,811, 6,107 | Saturated, 3.6 and 5.1 GB | 1.3 and 2.1 GB |
+| All, on a contended host | 0 | 58, 46, 44 | | |
+| All, on a contended host | 300 | 449, 208, 411 | 3.5, 3.4, 3.5 | 1.4, 1.4, 1.4 |
+| All, on a contended host | 1,000 of 2 s segments | 4,186 | | 1.7 |
 
-So the old p99 of seconds was mostly the saturation of six shared cores. On such cores, 300 streams still give 1.4 s.
+In the last two rows the virtual cores waited 216 to 655 s for the host's in each run. They waited under 5 s in the runs of the first five rows,
+and 24 to 35 s in the next two. The final code therefore has no clean measurement with 300 streams, and these rows do not rule out that the last changes made it slower there.
+
+The old p99 of seconds was mostly the saturation of six shared cores. On such cores, 300 streams still give 1.4 s.
 
 ## What stands in the way
 

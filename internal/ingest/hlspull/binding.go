@@ -224,7 +224,7 @@ func (f *follower) findSegmentKey(ctx context.Context, needed *need, head *queue
 		return nil, errUndecided
 	case named.isRawKey:
 		return named.newResource(named.copied), nil // One byte of padding in a segment of an unknown format refutes nothing.
-	case !named.isOpaque && slices.ContainsFunc(f.queue[1:], (*queuedSegment).isFetching):
+	case !named.isOpaque && (slices.ContainsFunc(f.queue[1:], (*queuedSegment).isFetching) || f.queue[len(f.queue)-1].hasFailed()):
 		return nil, errUndecided // That segment may show that the key is a raw one.
 	}
 	named.isOpaque = s.bound != nil

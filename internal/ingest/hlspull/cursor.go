@@ -61,6 +61,8 @@ type cursor struct {
 	// restartCount numbers the runs from 1.
 	restartCount int
 	hasEnded     bool
+	// entryCount is the length of the last playlist.
+	entryCount int
 	// identities is keyed by MSN. It is nil before the first playlist.
 	identities map[uint64]identity
 	// checksums holds those of the segments that were fetched whole, by MSN.
@@ -102,7 +104,7 @@ func (c *cursor) moveInto(media *playlist.Media, hasRestarted bool) {
 	}
 	maps.DeleteFunc(c.identities, func(msn uint64, _ identity) bool { return msn+maxIdentityCount < endMSN })
 	maps.DeleteFunc(c.checksums, func(msn, _ uint64) bool { return msn+maxChecksumCount < endMSN })
-	c.hasEnded = media.EndList
+	c.hasEnded, c.entryCount = media.EndList, len(media.Entries)
 }
 
 func (c *cursor) classifyPlaylist(media *playlist.Media) progress {
@@ -114,7 +116,11 @@ func (c *cursor) classifyPlaylist(media *playlist.Media) progress {
 	}
 	_, regresses := c.identities[endMSN]
 	newestDate, isFarBehind := c.identities[c.nextMSN-1].date, endMSN+maxStaleCount < c.nextMSN
+	// Only a new encoder process reopens a playlist or starts with a short one. Its numbers may come from the clock.
+	isNewPlaylist := c.hasEnded && !media.EndList || len(media.Entries) <= maxInitialCount && len(media.Entries)+1 < c.entryCount
 	switch {
+	case isNewPlaylist && media.Entries[0].MSN >= c.nextMSN:
+		return progressRestarts
 	case isFarBehind && (c.isResumed || !newestDate.IsZero() && media.Entries[len(media.Entries)-1].ProgramDateTime.After(newestDate)):
 		return progressRestarts
 	case isFarBehind, regresses && len(media.Entries) <= maxInitialCount:

@@ -205,13 +205,27 @@ func namesSegment(problem string, number int) bool {
 
 func TestPullModel(t *testing.T) {
 	t.Parallel()
-	// N328 breaks these properties, with a SAMPLE-AES key and slow or cached responses.
-	knownSeeds := map[uint64]string{92: "key", 359: "run", 530: "key", 651: "key", 993: "key"}
+	// In this seed a restart reuses the numbers of a short run without dates, while the segments that would show it cannot be fetched.
+	knownSeeds := map[uint64]string{359: "run"}
 	for seed := range testutil.SelectByMode[uint64](80, 1000) {
 		origin := drawOrigin(seed)
 		violations := origin.checkPull(recordPull(t, "/a.m3u8", nil, modelDuration, origin.getBody))
 		if strings.Join(slices.Sorted(maps.Keys(violations)), ", ") != knownSeeds[seed] {
 			t.Errorf("seed %d: %q in %+v", seed, violations, origin)
+		}
+	}
+}
+
+func TestSegmentGetsNoKeyOfALaterOne(t *testing.T) {
+	for name, seeds := range map[string][]uint64{
+		"a later SAMPLE-AES key is bound first":                    {92, 530, 651, 993, 100147, 100377, 100436, 100638, 100907, 100908},
+		"the segments that the AES-128 key would decrypt are lost": {100275},
+	} {
+		for _, seed := range seeds {
+			origin := drawOrigin(seed)
+			if violations := origin.checkPull(recordPull(t, "/a.m3u8", nil, modelDuration, origin.getBody)); len(violations) > 0 {
+				t.Errorf("%s: seed %d: %q in %+v", name, seed, violations, origin)
+			}
 		}
 	}
 }

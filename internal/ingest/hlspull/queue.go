@@ -48,6 +48,10 @@ func (q *queuedSegment) hasAllParts() bool {
 
 func (q *queuedSegment) isFetching() bool { return q.whole != nil && !q.whole.isDone() }
 
+func (q *queuedSegment) hasFailed() bool {
+	return q.whole != nil && q.whole.isDone() && q.whole.err != nil
+}
+
 func (q *queuedSegment) hasBody() bool {
 	return q.hasAllParts() || q.whole != nil && q.whole.isDone() && q.whole.err == nil
 }
@@ -134,7 +138,7 @@ func (f *follower) startPrefetch(ctx context.Context, source *window) *request {
 func (f *follower) startFetches(ctx context.Context) {
 	activeCount, byteCount, timeout := 0, 0, f.getTimeout()
 	for index, queued := range f.queue {
-		hasFailed := queued.whole != nil && queued.whole.isDone() && queued.whole.err != nil
+		hasFailed := queued.hasFailed()
 		if hasFailed {
 			f.puller.reportError(ctx, queued.whole.err)
 		}

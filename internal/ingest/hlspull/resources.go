@@ -47,9 +47,11 @@ const (
 type originFile struct {
 	name      string
 	extension string
-	// newest is the last span that names it. copied holds the bytes of the last span that was bound, or nil.
+	// newest is the last span that names it. copied holds the bytes of the newest span that is bound, or nil.
 	newest *span
 	copied []byte
+	// copiedIndex is the index of that span.
+	copiedIndex uint64
 	// keys holds the responses for an AES-128 key, newest first. isRawKey is true once one has decrypted a segment: a key
 	// file that only players parse decrypts none.
 	keys                 [][]byte
@@ -69,6 +71,8 @@ type originFile struct {
 type span struct {
 	file *originFile
 	location
+	// index counts the earlier spans of file.
+	index uint64
 	// previous is the span before in the same run with no discontinuity in between, or nil.
 	previous *span
 	// bound is the file. It is nil while that is undecided, and after isLost.
@@ -191,10 +195,10 @@ func (t *resourceTable) extendSpan(source *window, added *need, msn uint64, isPu
 	}
 	named, extended := t.files[name], t.current[name]
 	if extended == nil || added.isSampleKey() && !isPublished {
-		if named.newest != nil {
-			named.newest.isOver, named.newest.previous = extended == nil, trimSpans(named.newest.previous)
-		}
 		extended = &span{file: named, previous: extended}
+		if last := named.newest; last != nil {
+			last.isOver, last.previous, extended.index = extended.previous == nil, trimSpans(last.previous), last.index+1
+		}
 		named.newest, t.current = extended, setEntry(t.current, name, extended)
 	}
 	extended.location, extended.last = source.locateResource(added.attributes), position{msn: msn + 1}
@@ -238,7 +242,9 @@ func (n *need) isSegmentKey() bool {
 
 // bind makes data the file of s.
 func (s *span) bind(data []byte) {
-	s.bound, s.file.copied = s.file.newResource(data), data
+	if s.bound = s.file.newResource(data); s.index >= s.file.copiedIndex {
+		s.file.copied, s.file.copiedIndex = data, s.index
+	}
 }
 
 func (f *originFile) newResource(data []byte) *segment.Resource {
@@ -246,9 +252,10 @@ func (f *originFile) newResource(data []byte) *segment.Resource {
 }
 
 // isKnownFile reports whether data is the last bound file of any name. A session in a URI changes the name and not the bytes.
+// The file of a later span does not count, because it may have overwritten that of s.
 func (t *resourceTable) isKnownFile(s *span, data []byte) bool {
 	if s.file.copied != nil {
-		return bytes.Equal(s.file.copied, data)
+		return s.file.copiedIndex <= s.index && bytes.Equal(s.file.copied, data)
 	}
 	for _, other := range t.files {
 		if bytes.Equal(other.copied, data) {

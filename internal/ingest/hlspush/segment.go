@@ -75,6 +75,10 @@ func (a *Adapter) applySegments(owner *source, received *listing, segments []Seg
 	if current == nil || current.runID != received.runID {
 		current = owner.startHistory(received)
 		current.isPulled = true
+	} else if floor := current.getLastNumber() + 1; current.isEnded && !received.isEnded && received.getLastNumber() >= floor {
+		current = owner.startHistory(received) // The next encoder process appends to the playlist after EXT-X-ENDLIST.
+		current.isPulled = true
+		current.raiseFloor(floor)
 	} else {
 		current.merge(received)
 	}

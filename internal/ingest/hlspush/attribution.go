@@ -231,12 +231,23 @@ func (s *source) isLeftByOtherRun(current *history, pending *entry, upload *file
 	})
 }
 
-// isPairedByOtherRun reports whether a run with other files has just paired the bytes of body, as it does with a segment's parts.
+// isDueFromOtherRun reports whether body has the timestamp of the next segment of another run than that of current. If that run's
+// names wrap, its body can replace one of current before its listing has arrived.
+func (s *source) isDueFromOtherRun(current *history, body *file) bool {
+	return slices.ContainsFunc(s.listHistories(), func(other *history) bool {
+		return other != current && other.runID == current.runID && other.isNextSegment(body)
+	})
+}
+
+// isPairedByOtherRun reports whether a run with other files has paired the bytes of body: just now, as it does with a segment's
+// parts, or at another number, so that body is a repeated upload.
 func (a *Adapter) isPairedByOtherRun(owner *source, current *history, pending *entry, body *file) bool {
 	return slices.ContainsFunc(owner.listHistories(), func(other *history) bool {
-		listed := other.findEntry(pending.number)
-		hasBody := other != current && listed != nil && listed.isPaired && listed.checksum == body.checksum
-		return hasBody && body.completedAt.Sub(listed.listedAt) < listed.duration && len(a.files.listDifferingFiles(current, other)) > 0
+		hasBody := other != current && slices.ContainsFunc(other.entries, func(listed *entry) bool {
+			isCurrent := listed.number != pending.number || body.completedAt.Sub(listed.listedAt) < listed.duration
+			return listed.isPaired && listed.checksum == body.checksum && isCurrent
+		})
+		return hasBody && len(a.files.listDifferingFiles(current, other)) > 0
 	})
 }
 
@@ -291,6 +302,8 @@ func (a *Adapter) attributeBody(owner *source, current *history, pending *entry,
 		versions = own
 	} else if versions = slices.DeleteFunc(versions, isKeptByContender); len(versions) == 0 {
 		return nil
+	} else if len(versions) > 1 && owner.isDueFromOtherRun(current, versions[0]) && !isEarlyBody(pending, versions[1]) {
+		versions = versions[1:]
 	}
 	if pending.alternative != nil && !slices.Contains(contenders, pending.alternative) {
 		contenders = append(contenders, pending.alternative)

@@ -88,7 +88,9 @@ func (a *Adapter) findBody(owner *source, current *history, pending *entry, now 
 func (a *Adapter) pairBody(owner *source, current *history, pending *entry, body *file, now time.Time) {
 	if !owner.isVerified {
 		a.verifyRestoredFiles(owner, pending, body)
-		a.adoptUnusedFiles(owner, pending, now)
+		a.adoptUnusedFiles(owner.encoderStartedAt, pending, now)
+	} else if current.runID != "" && len(current.files) == 0 {
+		a.adoptUnusedFiles(current.estimateStart(pending, body), pending, now) // No other run has these paths.
 	}
 	var bound Segment
 	bound, pending.resourceError = a.bindResources(current, pending, body, now)

@@ -1,6 +1,7 @@
 package hlspush
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"math/rand/v2"
@@ -133,8 +134,9 @@ func runPausedOverlap(t *testing.T, settings pausedOverlap, random *rand.Rand) *
 func (f *fixture) expectOneEncoderAtTheEnd(settings pausedOverlap, segmentCount int) {
 	f.t.Helper()
 	for name, records := range f.published {
-		if index := len(records) - 1; records[index].Discontinuity {
-			f.published[name] = records[:index] // The other encoder has outlived this one by a segment.
+		// Only a segment of the other encoder, which has outlived this one, may follow.
+		if index := len(records) - 1; records[index].Discontinuity && !bytes.HasPrefix(records[index-1].Body, records[index].Body[:1]) {
+			f.published[name] = records[:index]
 		}
 	}
 	last := f.published["a"][len(f.published["a"])-1]
@@ -175,7 +177,8 @@ func TestPauseGivesNeitherOfTwoEncodersTheOthersSection(t *testing.T) {
 				settings.hasEqualSections = seed%4 == 3
 				f := runPausedOverlap(t, settings, random)
 				isRefused := slices.ContainsFunc(f.problems, func(problem string) bool { return strings.Contains(problem, conflictAdvice) })
-				if settings.hasEqualSections || settings.hasDates || !isRefused {
+				// A pause of the publisher keeps the order of the uploads, so it has one reading.
+				if settings.hasEqualSections || settings.hasDates || paused == "publisher" || !isRefused {
 					f.expectOneEncoderAtTheEnd(settings, 5)
 				}
 			})
@@ -216,9 +219,10 @@ func TestSecondEncoderThatUploadsAtTheSameTimesReplacesTheFirstWithoutALoss(t *t
 		}, random)
 		for _, name := range []string{"a", "b"} {
 			first, second, _ := strings.Cut(f.describe(name), " | ")
-			firstCount := len(strings.Fields(first))
+			second, _, _ = strings.Cut(second, " | ")
+			firstCount, secondCount := len(strings.Fields(first)), len(strings.Fields(second))
 			if first != strings.ReplaceAll(formatBodies("x", 0, firstCount), "%", name) || firstCount < 3 ||
-				!strings.HasPrefix(second, strings.ReplaceAll(formatBodies("y", 0, 4), "%", name)) {
+				second != strings.ReplaceAll(formatBodies("y", 0, secondCount), "%", name) || firstCount+secondCount < 9 {
 				t.Errorf("expected the first encoder's segments and then the second one's from 0, got %s", f.describe(name))
 			}
 		}

@@ -173,6 +173,8 @@ func (a *Adapter) chooseFirstVersion(r resourceRequest, newest *file) (*file, er
 	case chosen.order > current.lastOrder && r.mayBelongToSuccessor(chosen):
 		// Only a later listing of this history shows that the encoder did not restart.
 		return nil, errors.New("arrived so late that it may be from the next encoder process")
+	case current.isClosed && len(current.firstListing.entries) > 1 && a.hasMissedFiles(current) && !a.isOnlyRestoredVersion(r, chosen):
+		return nil, errAmbiguous // The file may be that of the run which has superseded current.
 	case a.isFresh(current, chosen):
 		if len(preceding) > 1 && a.mayBeSimultaneous(r, chosen, preceding[1]) {
 			return nil, errors.New("was uploaded twice within one segment, perhaps by two encoders; " + conflictAdvice)
@@ -182,7 +184,7 @@ func (a *Adapter) chooseFirstVersion(r resourceRequest, newest *file) (*file, er
 	case r.now.Sub(r.pending.listedAt) < a.getReorderTimeout() && !a.isDraining:
 		return nil, errors.New("may still be replaced by the restarted encoder")
 	default:
-		return a.inheritVersion(r, chosen)
+		return a.inheritVersion(r, newest, chosen)
 	}
 	return chosen, nil
 }
@@ -196,23 +198,39 @@ func (a *Adapter) continuesLiveRun(r resourceRequest) bool {
 	})
 }
 
-// inheritVersion returns the file of an earlier run for one that has sent none. previous is the last upload.
-func (a *Adapter) inheritVersion(r resourceRequest, previous *file) (*file, error) {
-	if slices.ContainsFunc(previous.earlier, func(unused *file) bool {
-		return unused.resource == nil && r.history.startedAt.Sub(unused.completedAt) < 2*r.history.getClaimTimeout(r.kind)
+// inheritVersion returns the file of an earlier run for one that has sent none. previous is the last of the versions of newest
+// that precede the segment of r.
+func (a *Adapter) inheritVersion(r resourceRequest, newest, previous *file) (*file, error) {
+	if slices.ContainsFunc(newest.listVersions(), func(unused *file) bool {
+		isRecent := r.history.startedAt.Sub(unused.completedAt) < 2*r.history.getClaimTimeout(r.kind)
+		return unused.order < previous.order && unused.resource == nil && isRecent
 	}) {
 		return nil, errAmbiguous
 	}
-	predecessors := a.sources[r.history.path].superseded
-	for _, older := range slices.Backward(predecessors) {
-		if owned := older.files[previous.path]; owned != nil && older.compareTimestamp(&r.pending.listedEntry, 0, r.body) == continuityKept {
-			previous = owned
-			break
-		} else if owned != nil && owned.checksum != previous.checksum &&
-			older.getLastEntry().listedAt.After(previous.completedAt.Add(older.getListingTimeout())) {
-			return nil, errAmbiguous
+	var continued *file
+	hasOtherOwner := false
+	for _, older := range a.sources[r.history.path].superseded {
+		switch owned := older.files[previous.path]; {
+		case owned == nil:
+		case older.isDirectlyContinuedBy(r.pending, r.body):
+			if continued != nil && continued.checksum != owned.checksum {
+				return nil, errAmbiguous
+			}
+			continued = owned
+		case owned.checksum != previous.checksum:
+			hasOtherOwner = hasOtherOwner || older.getLastEntry().listedAt.After(previous.completedAt.Add(older.getListingTimeout()))
 		}
 	}
+	switch {
+	case continued != nil:
+	case hasOtherOwner:
+		return nil, errAmbiguous
+	case a.hasMissedFiles(r.history) && a.isOnlyRestoredVersion(r, previous):
+		return previous, nil
+	case a.hasMissedFiles(r.history):
+		return nil, errAmbiguous
+	}
+	previous = cmp.Or(continued, previous)
 	if r.kind == kindSection {
 		a.output.ReportProblem("the restarted encoder did not send its %s %s; its segments get the previous one", r.kind, previous.path)
 	}

@@ -1,6 +1,7 @@
 package hlspush
 
 import (
+	"bytes"
 	"encoding/binary"
 	"maps"
 	"reflect"
@@ -163,6 +164,34 @@ func (a *Adapter) verifyRestoredFiles(owner *source, sample *entry, body *file) 
 // isPreviousEncoder reports whether the encoder process of current, a history of owner, ran when the restored snapshot was taken.
 func (a *Adapter) isPreviousEncoder(owner *source, current *history) bool {
 	return a.isRestored && current.restart == nil && owner.hasMissedStart && owner.encoderStartedAt.Before(a.restored.ObservedAt)
+}
+
+// hasMissedFiles reports whether the encoder process of h began before this process of the publisher had a listing. The absence
+// of its files then does not show that it sent none.
+func (a *Adapter) hasMissedFiles(h *history) bool {
+	return a.isRestored && estimateEncoderStart(h.firstListing, 0).Before(a.firstListedAt)
+}
+
+// isOnlyRestoredVersion reports whether the restored snapshot covers the start of the run of r, and has no other bytes than those of
+// version under its path.
+func (a *Adapter) isOnlyRestoredVersion(r resourceRequest, version *file) bool {
+	saved, isSaved := a.restored.Resources[version.path]
+	unused, isUnused := a.restored.Unused[version.path]
+	hasOtherBytes := isSaved && !bytes.Equal(saved, version.data) || isUnused && !bytes.Equal(unused.Data, version.data)
+	if hasOtherBytes || slices.Contains(a.restored.Standby.ContestedPaths, version.path) {
+		return false
+	}
+	return isUnused || isSaved && r.history.estimateStart(r.pending, r.body).Before(a.restored.ObservedAt)
+}
+
+// estimateStart is estimateEncoderStart for a history that is not the first of its source. body is the segment of sample.
+func (h *history) estimateStart(sample *entry, body *file) time.Time {
+	firstNumber := h.firstListing.getFirstNumber()
+	if firstNumber < maxCountedNumber {
+		return estimateEncoderStart(h.firstListing, firstNumber)
+	}
+	listedCount := sample.number - min(sample.number, firstNumber)
+	return estimateEncoderStart(h.firstListing, max(readSegmentIndex(body.data), listedCount)-listedCount)
 }
 
 // discardOutdatedFiles removes the restored files that are older than the encoder process of owner. Keys stay

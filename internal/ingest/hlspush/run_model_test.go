@@ -57,7 +57,7 @@ func (s encoderScenario) checkRuns(t *testing.T) (f *fixture, violations map[str
 	f, violations = newFixture(t), map[string]string{}
 	f.tickInterval = 50 * time.Millisecond
 	uploads, segments := s.listUploads(t, f.now)
-	f.runUploads(uploads)
+	f.runUploads(uploads, s.publisherRestart)
 	addViolation := func(property, format string, arguments ...any) {
 		violations[property] = cmp.Or(violations[property], fmt.Sprintf(format, arguments...))
 	}
@@ -160,13 +160,19 @@ func (s encoderScenario) findDueSegment(uploads []modelUpload, isListed map[*mod
 // knownRunViolations has the properties that N295 breaks, by seed. Each of these scenarios has a fault at the moment at which
 // two processes meet, or lacks the evidence to tell them apart.
 var knownRunViolations = map[evidence]map[uint64]string{
-	evidenceTimestamps: {333: "order", 480: "section", 544: "section"},
+	evidenceTimestamps: {333: "order"},
 	evidencePlaylists: {
 		165: "order", 167: "liveness", 312: "parts", 333: "order", 480: "discontinuity, section",
 		525: "discontinuity", 544: "discontinuity, section", 607: "liveness, section", 743: "order",
 		747: "order", 804: "discontinuity, order", 831: "discontinuity", 844: "discontinuity", 860: "parts", 918: "parts", 965: "parts",
 		984: "discontinuity",
 	},
+}
+
+// maxRefusalCounts has the number of scenarios that end in a reported refusal, for the seeds of the mode.
+var maxRefusalCounts = map[evidence]int{
+	evidenceTimestamps: testutil.SelectByMode(0, 3),
+	evidencePlaylists:  testutil.SelectByMode(0, 28),
 }
 
 func TestRunModel(t *testing.T) {
@@ -184,6 +190,10 @@ func TestRunModel(t *testing.T) {
 				if actual := strings.Join(slices.Sorted(maps.Keys(violations)), ", "); actual != knownRunViolations[available][seed] {
 					t.Errorf("seed %d: expected the violations %q, got %q: %q in %+v", seed, knownRunViolations[available][seed], actual, violations, scenario)
 				}
+			}
+			// Refusing every overlap would satisfy the other properties.
+			if maxCount := maxRefusalCounts[available]; refusalCount > maxCount {
+				t.Errorf("expected at most %d of %d scenarios to end in a reported refusal, got %d", maxCount, seedCount, refusalCount)
 			}
 			t.Logf("%d of %d scenarios end in a reported refusal", refusalCount, seedCount)
 		})

@@ -37,6 +37,8 @@ type encoderScenario struct {
 	renditionDelay time.Duration
 	processes      []processScenario
 	faults         []uploadFault
+	// publisherRestart is the time at which the publisher restarts from its last snapshot, or zero.
+	publisherRestart time.Duration
 }
 
 type processScenario struct {
@@ -310,7 +312,7 @@ func (s encoderScenario) applyFaults(process int, uploads []modelUpload) []model
 }
 
 // runUploads sends uploads to f, and waits for the adapter's timeouts. It returns len(f.problems) from the start of each upload.
-func (f *fixture) runUploads(uploads []modelUpload) (problemCounts []int) {
+func (f *fixture) runUploads(uploads []modelUpload, publisherRestart time.Duration) (problemCounts []int) {
 	type event struct {
 		at    time.Duration
 		index int
@@ -322,6 +324,14 @@ func (f *fixture) runUploads(uploads []modelUpload) (problemCounts []int) {
 	slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.at, b.at) })
 	origin, begun, problemCounts := f.now, map[int]Upload{}, make([]int, len(uploads))
 	for _, next := range events {
+		// The restart waits for the requests in progress, so that it loses none.
+		if publisherRestart > 0 && next.at > publisherRestart && len(f.adapter.files.inFlight) == 0 {
+			f.advance(origin.Add(publisherRestart).Sub(f.now))
+			f.adapter.Drain(f.now)
+			f.step()
+			f.restartPublisher()
+			publisherRestart = 0
+		}
 		f.advance(origin.Add(next.at).Sub(f.now))
 		upload := uploads[next.index]
 		if request, hasBegun := begun[next.index]; !hasBegun {
@@ -343,7 +353,7 @@ func (s encoderScenario) findViolations(t *testing.T) (f *fixture, violations ma
 	f, violations = newFixture(t), map[string]string{}
 	f.tickInterval = 50 * time.Millisecond
 	uploads, segments := s.listUploads(t, f.now)
-	problemCounts := f.runUploads(uploads)
+	problemCounts := f.runUploads(uploads, 0)
 	addViolation := func(invariant, format string, arguments ...any) {
 		violations[invariant] = cmp.Or(violations[invariant], fmt.Sprintf(format, arguments...))
 	}

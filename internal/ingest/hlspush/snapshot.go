@@ -99,7 +99,8 @@ func (a *Adapter) saveResource(snapshot *Snapshot, newest *file) {
 	isContested := newest.isAmbiguous
 	for _, owner := range a.sources {
 		for _, current := range owner.listHistories() {
-			isRunning := current.isClosed && current.overlaps(owner.getHistory(), a.listedAt) ||
+			// A superseded run that is not overdue yet may still be running, although it has listed nothing since the newer began.
+			isRunning := current.isClosed && (current.isLive(a.listedAt) || current.overlaps(owner.getHistory(), a.listedAt)) ||
 				!current.isClosed && current.isLive(a.listedAt) && (current.run == a.newestRun || current.isWithheld)
 			if owned := current.files[newest.path]; owned != nil && isRunning {
 				isOtherRun := current.isClosed || current.isWithheld || len(newest.data) != keySize

@@ -89,6 +89,20 @@ func (h *history) isBrokenBy(listed *listedEntry, offset time.Duration, body *fi
 	return (h.clock.isConfirmed || elapsed != 0 && !h.isSplit) && h.compareTimestamp(listed, offset, body) == continuityBroken
 }
 
+// isDirectlyContinuedBy reports whether body, the segment of pending, follows the media of h with no unlisted segment in between.
+// A match elsewhere identifies no run: processes that count from 0 have equal timestamps at equal numbers, and the tolerance grows
+// with each unlisted segment.
+func (h *history) isDirectlyContinuedBy(pending *entry, body *file) bool {
+	isNext := h.clock.number < pending.number && pending.number <= h.getLastNumber()+1
+	return isNext && h.compareTimestamp(&pending.listedEntry, 0, body) == continuityKept
+}
+
+// isNextSegment reports whether body arrived while the run of h was live, with the timestamp of the segment after its last entry.
+func (h *history) isNextSegment(body *file) bool {
+	next := listedEntry{number: h.getLastNumber() + 1}
+	return h.clock.isConfirmed && h.isLive(body.completedAt) && h.compareTimestamp(&next, 0, body) == continuityKept
+}
+
 func (h *history) hasDiscontinuityBetween(after, last uint64) bool {
 	return slices.ContainsFunc(h.entries, func(listed *entry) bool {
 		return listed.discontinuity && after < listed.number && listed.number <= last

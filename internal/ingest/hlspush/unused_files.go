@@ -55,11 +55,11 @@ func (a *Adapter) listUnusedFiles() map[string]UnusedFile {
 	return unused
 }
 
-// adoptUnusedFiles stores the missing resources of sample, an entry of owner, that the previous process of the publisher
-// received when the encoder process of owner started.
-func (a *Adapter) adoptUnusedFiles(owner *source, sample *entry, now time.Time) {
+// adoptUnusedFiles stores the missing resources of sample that the previous process of the publisher received when the
+// encoder process of sample started, at encoderStartedAt.
+func (a *Adapter) adoptUnusedFiles(encoderStartedAt time.Time, sample *entry, now time.Time) {
 	for path, unused := range a.restored.Unused {
-		lead := owner.encoderStartedAt.Sub(unused.UploadedAt)
+		lead := encoderStartedAt.Sub(unused.UploadedAt)
 		isFromStart := -sample.duration < lead && lead < sample.duration/2+maxStartDelay
 		isUploaded := a.files.hasIncompleteUpload([]string{path}) || a.files.files[path] != nil && a.files.files[path].knownAt.IsZero()
 		if isFromStart && !isUploaded && sample.usesFile(path) {

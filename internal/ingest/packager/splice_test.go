@@ -11,6 +11,7 @@ import (
 	"github.com/segrelay/segrelay/internal/ingest/packager"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/sequencer"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 // publishedStream holds, by rendition, the segments that the origins list. The last may be open.
@@ -66,9 +67,13 @@ func (p *modelPublisher) runUntil(t *rapid.T, end time.Duration, grant *sequence
 
 // takeOver publishes the media of writer until it fails at failedAt, and then that of standby. A rendition loses its uploads from up to 150 ms earlier.
 func takeOver(t *rapid.T, writer, standby encoder, failedAt time.Duration) publishedStream {
+	return takeOverFrom(t, newModelPublisher(writer), standby, failedAt)
+}
+
+func takeOverFrom(t *rapid.T, writer *modelPublisher, standby encoder, failedAt time.Duration) publishedStream {
 	published, lossTimes := publishedStream{}, map[string]time.Duration{}
 	grant := sequencer.Grant{Epoch: segment.Epoch{Counter: 1, Publisher: "writer"}, MinimumMSN: 100}
-	newModelPublisher(writer).runUntil(t, failedAt, &grant, published, func(name string, at time.Duration) bool {
+	writer.runUntil(t, failedAt, &grant, published, func(name string, at time.Duration) bool {
 		if _, isDrawn := lossTimes[name]; !isDrawn {
 			lossTimes[name] = failedAt - time.Duration(rapid.IntRange(0, 150).Draw(t, "lossMilliseconds"))*time.Millisecond
 		}
@@ -191,4 +196,25 @@ func TestEqualTimestampsForOtherMomentsGetADiscontinuity(t *testing.T) {
 			}
 		}
 	})
+}
+
+// An encoder that is stopped with SIGTERM outputs the frames of its lookahead at once.
+func TestLockedEncoderThatFlushesALongLookaheadCausesNoDiscontinuity(t *testing.T) {
+	const failedAt, lookahead = 4 * time.Second, 3200 * time.Millisecond
+	var violation error
+	rapid.Check(t, func(t *rapid.T) {
+		writer, standby := drawEncoders(t, time.Duration(startTime.UnixNano()), 0)
+		flushing := newModelPublisher(writer)
+		for index, next := range flushing.frames {
+			if next.at < failedAt+lookahead {
+				flushing.frames[index].at = min(next.at, failedAt-200*time.Millisecond)
+			}
+		}
+		for name, segments := range takeOverFrom(t, flushing, standby, failedAt) {
+			if last := segments[len(segments)-1][0]; last.DiscontinuitySequence > 0 {
+				violation = fmt.Errorf("%s: expected no discontinuity, got the sequence number %d at MSN %d", name, last.DiscontinuitySequence, last.MSN)
+			}
+		}
+	})
+	testutil.ExpectFailure(t, "N437", violation)
 }

@@ -32,3 +32,6 @@ With ffmpeg's `periodic_rekey` and a key for each segment, three segments of eac
 The rules for SAMPLE-AES and encrypted sections ran only on virtual time and with a scripted server, because ffmpeg writes neither.
 
 **Later.** [The run model](../../design/ingest/run-model.md) has narrowed this. The text above describes the code before it.
+
+[N431](n431-pull-gives-later-key.md) has ended the wrong keys of `TestPullModel`. What remains is an overwritten AES-128 key for which a new pull never sees a segment, because a key that only players parse looks the same.
+`TestNewPullOfAStoppedOriginGivesNoSegmentALaterKey` is expected to fail.

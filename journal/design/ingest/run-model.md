@@ -116,3 +116,22 @@ Every test below still checks that no segment has another run's section or key.
 | The SAMPLE-AES tests in `lost_key_test.go` | A new stream starts at 101 in place of 98. The case of an expired discontinuity is `TestSampleKeyThatChangedWhileSegmentsExpiredReachesOnlyLaterSegments`. The outage in `TestSampleKeyThatChangesAtADiscontinuityLosesNoSegment` is 1 s in place of 3 s, because a longer backlog is now reported. |
 | `TestKeyThatRotatesUnderOneNameIsFetchedAgain`, `TestOutageOfTheKeyServerLosesNoSegment`, `TestOpaqueKeyThatDiffersInEachResponseIsUploadedOnce` | Check each segment's key in place of counting uploads of the key. |
 | `TestNewStreamPublishesNoSegmentWithALaterKey` | With a key that only players parse, it starts at 98 in place of 99. |
+
+## Independent check
+
+A tester, which is a model, compared these tests with cf66230, traced the remaining seeds, and ran 84 scenarios with ffmpeg 5.1 and GStreamer on real processes. The figures above precede its fixes,
+[N430](../../bugs/ingest/n430-pull-ends-second-broadcast.md) to [N433](../../bugs/ingest/n433-publisher-restart-at-overlap-start.md). The models had no restart of the publisher, no `EXT-X-ENDLIST` in a pull, and no pulled numbers from the clock.
+
+The list above lacked two changes. `TestBacklogWithAnotherSectionIsRelayedWithTheNextSegmentAfterExpiry` also loses the first three segments, with a report. `TestRestartWithoutADiscontinuityTagMixesNoByteRanges` and the other former
+expected failures are plain tests. No replacement permits a wrong byte.
+
+| Test | Does the input have two readings? |
+|---|---|
+| `TestRestartedPublisherGivesNeitherEncoderTheFilesOfTheOther` | No. The numbers are at least 8 apart. This is [N435](../../bugs/ingest/n435-restart-in-overlap-is-refused.md) |
+| `TestPauseGivesNeitherOfTwoEncodersTheOthersSection` | Yes if an encoder pauses. A pause of the publisher may no longer end in a refusal, and only the other encoder's segment may follow the last period |
+| `TestPausedEncoderThatResumesBesideItsReplacementKeepsItsSection` | Yes, but only if an encoder may run ahead of real time, which the adapter permits |
+| `TestSuccessorKeepsItsSectionIfTheLastPlaylistStartsAtItsFirstNumber` | Yes, if either process's uploads may be 0.8 s late |
+| `TestSectionThatIsReplacedWithoutADiscontinuityIsRefusedUntilItIsResent` | Yes, as its comment says |
+
+`TestRunModel` only logged its refusals, and now bounds them. `TestSecondEncoderThatUploadsAtTheSameTimesReplacesTheFirstWithoutALoss` checks the second encoder's whole period.
+`TestPulledTagsAndTitlesStayWithTheirSegment` restores the check that `TestKeysTagsAndLimits` lost.

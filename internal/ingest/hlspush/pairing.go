@@ -27,7 +27,7 @@ func (a *Adapter) pairEntries(owner *source, current *history, now time.Time) {
 		body := a.findBody(owner, current, pending, now)
 		if body != nil && !pending.isRepetition && current.isBrokenBy(&pending.listedEntry, 0, body) {
 			if a.isBreakConfirmed(current, pending, body, now) && pending.number > current.clock.number {
-				owner.splitHistory(pending)
+				owner.splitHistory(current, pending)
 				return
 			}
 			body = nil

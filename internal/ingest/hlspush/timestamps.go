@@ -139,7 +139,10 @@ func (h *history) updateClock(listed *entry, body, section *file) {
 // isBreakConfirmed reports whether body, which breaks the clock of h, is the start of other timestamps and no stray upload:
 // the next segment does not return to that clock, or is overdue.
 func (a *Adapter) isBreakConfirmed(h *history, pending *entry, body *file, now time.Time) bool {
-	if h.isClosed || isEarlyBody(pending, body) {
+	// A superseded history may have held two runs at equal numbers, of which the one without its clock has outlived the newest.
+	newest := a.sources[h.path].getHistory()
+	hasOutlivedNewest := newest.isEnded && pending.listedAt.After(newest.continuedAt)
+	if h.isClosed && !hasOutlivedNewest || isEarlyBody(pending, body) {
 		return false
 	}
 	if next := h.findEntry(pending.number + 1); next != nil {
@@ -153,9 +156,8 @@ func (a *Adapter) isBreakConfirmed(h *history, pending *entry, body *file, now t
 	return a.isDraining || now.Sub(getLaterTime(pending.listedAt, body.completedAt)) > h.getListingTimeout()
 }
 
-// splitHistory continues the entries of the newest history of s from first in a new history, because their timestamps break.
-func (s *source) splitHistory(first *entry) {
-	previous := s.getHistory()
+// splitHistory continues the entries of previous, a history of s, from first in a new history, because their timestamps break.
+func (s *source) splitHistory(previous *history, first *entry) {
 	started := s.startHistory(previous.lastListing)
 	started.firstOrder, started.restart.lastNumber, started.restart.lastOrder = first.listedOrder, first.number-1, 0
 	if last := previous.findEntry(first.number - 1); last != nil {
@@ -164,7 +166,7 @@ func (s *source) splitHistory(first *entry) {
 	index, _ := previous.search(first.number)
 	started.entries, previous.entries = slices.Clone(previous.entries[index:]), previous.entries[:index]
 	started.isSplit, started.floor, started.open, previous.open = true, first.number, previous.open, nil
-	if previous.anchor != nil {
+	if previous.anchor != nil && previous.run == started.restart.run {
 		started.restart.endTime = previous.getStart(first.number)
 	}
 }

@@ -120,7 +120,7 @@ Every test below still checks that no segment has another run's section or key.
 ## Independent check
 
 A tester, which is a model, compared these tests with cf66230, traced the remaining seeds, and ran 87 scenarios with ffmpeg 5.1 and GStreamer on real processes. The figures above precede its fixes,
-[N430](../../bugs/ingest/n430-pull-ends-second-broadcast.md) to [N433](../../bugs/ingest/n433-publisher-restart-at-overlap-start.md). The models had no restart of the publisher, no `EXT-X-ENDLIST` in a pull, and no pulled numbers from the clock.
+[N430](../../bugs/ingest/n430-pull-ends-second-broadcast.md) to [N433](../../bugs/ingest/n433-publisher-restart-at-overlap-start.md) and [N438](../../bugs/ingest/n438-survivor-in-superseded-history.md). The models had no restart of the publisher, no `EXT-X-ENDLIST` in a pull, and no pulled numbers from the clock.
 
 The list above lacked two changes. `TestBacklogWithAnotherSectionIsRelayedWithTheNextSegmentAfterExpiry` also loses the first three segments, with a report. `TestRestartWithoutADiscontinuityTagMixesNoByteRanges` and the other former
 expected failures are plain tests. No replacement permits a wrong byte.

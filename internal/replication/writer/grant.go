@@ -91,7 +91,9 @@ func (w *Writer) resolvePendingGrant(now time.Time) {
 		}
 		// Only an origin's own grant shows the parts that it received before its fence.
 		mayHoldParts := w.pending.hasParts() && origin.isClaiming && !w.pending.grantors[origin]
-		mayReceiveMore := w.pending.latest.LateEpoch != segment.Epoch{} && !w.pending.latest.IsTreeFenced &&
+		// An origin whose lease has expired too is about to replace the relays' fence with its own, which may admit more.
+		isFenceFinal := w.pending.latest.IsTreeFenced && !origin.isExpired
+		mayReceiveMore := w.pending.latest.LateEpoch != segment.Epoch{} && !isFenceFinal &&
 			(origin.inventory.Epoch != w.pending.epoch || mayHoldParts)
 		mayHaveReturned := origin.isClaiming && now.Sub(w.pending.receivedAt) < maxClaimRetryDelay
 		mayAnswer := origin.isReachable || mayHaveReturned

@@ -17,6 +17,8 @@ const (
 	// A path that is busy for over ContendedShare of the time has shown its limit. An audience whose own lines prove nothing
 	// counts as keeping it just that busy, and thereby grows by a fifth at a time.
 	ContendedShare = 0.6
+	// The receipts of a burst that has queued miss a round trip of it, so the path carries up to receiptErrorRatio times their rate.
+	receiptErrorRatio = 1.1
 	// A join that brings the demand to probeShare of what the proof allows asks for a new one.
 	probeShare = 0.85
 	// TCP shows a full link to distant viewers within a second, so starting ones may add distantGrowthRatio of the demand without proof.
@@ -33,6 +35,9 @@ type Downloads struct {
 	// It is 0 if too few were timed. IsContended is true if that share exceeds ContendedShare, so that CarriedRate is a limit.
 	CarriedRate float64
 	IsContended bool
+	// HasQueued is true if most of the downloads were slower than their own lines, and their players reported each end at once.
+	// The path was then full during their burst, and the receipts show its rate.
+	HasQueued bool
 	// ReceivedShare is positive while the path makes viewers fall behind who kept up before. They all get that share of their demand.
 	ReceivedShare float64
 }
@@ -60,6 +65,9 @@ func (m *proxyMeter) addSample(receipts *byteLog, audience Audience, reserved Lo
 	m.isDistant, m.reservedRatio = audience.IsDistant, max(reserved.Watching.ByteRate/max(downloads.PathRate, 1), 1)
 	m.meanSessionCount += (float64(reserved.Count) - m.meanSessionCount) * elapsed.Seconds() / surgeMemory.Seconds()
 	if m.carriedAge += elapsed; downloads.CarriedRate > 0 && !audience.IsDistant {
+		if downloads.HasQueued { // TCP shares a full path so unequally that a download's duration may overstate it. Receipts cannot.
+			downloads.CarriedRate = min(downloads.CarriedRate, receiptErrorRatio*m.provenRate)
+		}
 		weight := 1.0
 		if m.isContended { // Refused viewers would fill the highest of the measurements.
 			weight = min(m.carriedAge.Seconds()/averagingTime.Seconds(), 0.5)

@@ -13,6 +13,9 @@ const (
 	minTimedShare, quorumShare = 0.75, 0.4
 	// Only lines that are faster than their share of a full path can show it. They must have minWitnessShare of the timed demand.
 	minWitnessShare = 0.1
+	// The slowest slowWitnessShare of their demand decides. The others may have run beside only a part of the burst, because each
+	// kind of player downloads at another time, or may have had more than an equal share of the path.
+	slowWitnessShare = 0.3
 	// A burst counts as lasting at least minBusyShare of a segment's duration.
 	minBusyShare = 0.3
 	// An audience without such lines grows until most of its downloads take contendedRatio times as long as before.
@@ -39,6 +42,8 @@ type audienceSample struct {
 type weightedTiming struct {
 	timing
 	rate float64
+	// isSequential is that of receiptState.
+	isSequential bool
 }
 
 // addSession takes an active session, whose lock the caller holds.
@@ -64,7 +69,7 @@ func (a *audienceSample) addSession(session *Session, now time.Time) {
 		a.receivedRate += rate
 		return
 	}
-	a.timedRate, a.timings = a.timedRate+rate, append(a.timings, weightedTiming{latest, rate})
+	a.timedRate, a.timings = a.timedRate+rate, append(a.timings, weightedTiming{latest, rate, session.receipts.isSequential})
 	if latest.isFallingBehind() && latest.wasFallingBehind {
 		a.slowedRate, a.slowedCount = a.slowedRate+rate, a.slowedCount+1
 	}
@@ -86,14 +91,14 @@ func (a *audienceSample) getAudience() admission.Audience {
 	return audience
 }
 
-// computeCarriedRate returns admission.Downloads.CarriedRate and IsContended. The sessions that have started need pathRate.
+// computeCarriedRate returns admission.Downloads.CarriedRate, IsContended and HasQueued. The sessions that have started need pathRate.
 //
 // A full path gives all downloads the same rate. When one ends, the path has thus carried all smaller ones and an equal part of each
 // larger one, from which the length of the whole burst follows. The untimed downloads count as spread evenly.
-func (a *audienceSample) computeCarriedRate(pathRate float64) (carriedRate float64, isContended bool) {
+func (a *audienceSample) computeCarriedRate(pathRate float64) (carriedRate float64, isContended, hasQueued bool) {
 	slices.SortFunc(a.timings, func(a, b weightedTiming) int { return cmp.Compare(a.rate, b.rate) })
 	var witnesses []weightedTiming
-	var smallerRate, witnessRate, contendedRate float64
+	var smallerRate, witnessRate, queuedRate, contendedRate float64
 	timedShare := a.timedRate / a.steadyRate
 	for index, timed := range a.timings {
 		carriedShare := (smallerRate + timed.rate*float64(len(a.timings)-index)) / a.timedRate
@@ -102,6 +107,9 @@ func (a *audienceSample) computeCarriedRate(pathRate float64) (carriedRate float
 		}
 		burstShare, isLineFast := timed.busyShare/carriedShare, slowedRatio*timed.fastestShare <= shortShare*carriedShare
 		if burstShare <= admission.ContendedShare || isLineFast && !timed.isUpperBound {
+			if timed.isSequential && timed.busyShare > slowedRatio*timed.fastestShare {
+				queuedRate += timed.rate
+			}
 			showsRoom := timed.isUpperBound || timed.busyShare <= lineRateRatio*timed.fastestShare || burstShare <= minBusyShare
 			if timed.busyShare = 1 / (timedShare/max(burstShare, minBusyShare) + 1 - timedShare); showsRoom {
 				timed.busyShare = min(timed.busyShare, admission.ContendedShare)
@@ -110,14 +118,14 @@ func (a *audienceSample) computeCarriedRate(pathRate float64) (carriedRate float
 		}
 	}
 	if hasWitnesses := witnessRate >= minWitnessShare*a.timedRate && len(witnesses) >= minSlowedCount; !hasWitnesses && 2*contendedRate > a.timedRate {
-		return pathRate, true
+		return pathRate, true, false
 	} else if !hasWitnesses {
-		return pathRate / admission.ContendedShare, false
+		return pathRate / admission.ContendedShare, false, false
 	}
 	slices.SortFunc(witnesses, func(a, b weightedTiming) int { return cmp.Compare(a.pathRate/a.busyShare, b.pathRate/b.busyShare) })
-	median := witnesses[0]
-	for index, rate := 1, median.rate; 2*rate < witnessRate; index++ {
-		median, rate = witnesses[index], rate+witnesses[index].rate
+	quantile := witnesses[0]
+	for index, rate := 1, quantile.rate; rate < slowWitnessShare*witnessRate; index++ {
+		quantile, rate = witnesses[index], rate+witnesses[index].rate
 	}
-	return median.pathRate / median.busyShare, median.busyShare > admission.ContendedShare
+	return quantile.pathRate / quantile.busyShare, quantile.busyShare > admission.ContendedShare, 2*queuedRate > witnessRate
 }

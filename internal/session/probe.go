@@ -40,7 +40,7 @@ func (t *Table) measurePath(sample *audienceSample, downloads *admission.Downloa
 		}
 		t.timedAt = now
 	case isProbing || sample.timedRate > minTimedShare*sample.steadyRate:
-		downloads.CarriedRate, downloads.IsContended = sample.computeCarriedRate(steadyRate)
+		downloads.CarriedRate, downloads.IsContended, downloads.HasQueued = sample.computeCarriedRate(steadyRate)
 		if t.timedAt = now; !downloads.IsContended {
 			t.uncontendedAt = now
 		}

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/network"
+	"github.com/segrelay/segrelay/internal/testutil/network/emulator"
 )
 
 func TestOverloadOfAProxyStallsNobody(t *testing.T) {
@@ -59,6 +61,40 @@ func TestOverstatedProbeOfASmallProxyStallsNobody(t *testing.T) {
 }
 
 // Each kind of player downloads at another time in a probe, so none of them sees the whole load.
+func TestSurgeOfMixedPlayersBehindAProxyStallsNobody(t *testing.T) {
+	for name, lines := range map[string]emulator.Profile{"Households": network.HouseholdLines, "Harsh": network.HarshLines} {
+		runSeeds(t, name, 6, func(t *testing.T, e *simulatedEdge) {
+			bottlenecks["Link"](e, 100)
+			e.hasProxy = true
+			for _, group := range []viewerGroup{{arePolling: true}, {reloadConcurrently: true}, {}} {
+				group.count, group.lines = 100, lines
+				e.addViewers(group)
+			}
+			e.runFor(time.Minute)
+			requirePromise(t, e, minUsedShare)
+		})
+	}
+}
+
+// A queue that drops packets gives some connections several times the rate of others, so most downloads end long before their burst.
+func TestSurgeBehindAProxyWhoseLinkIsSharedUnequallyStaysWithinItsCapacity(t *testing.T) {
+	runSeeds(t, "Blocking", 6, func(t *testing.T, e *simulatedEdge) {
+		bottlenecks["Link"](e, 100)
+		e.hasProxy, e.linkWeightDeviation = true, 1
+		e.addViewers(viewerGroup{count: 300, lines: loopbackLines})
+		e.runFor(time.Minute)
+		if usedShare := e.computeUsedShare(); usedShare < minUsedShare || usedShare > 0.85 {
+			t.Errorf("expected a used share of %.2f to 0.85, got %.2f", minUsedShare, usedShare)
+		}
+		var violation error
+		stalledCount := countViewers(e.viewers, hasStalled)
+		if stalledCount > 0 {
+			violation = fmt.Errorf("expected no stall, got %d", stalledCount)
+		}
+		testutil.ExpectIntermittentFailure(t, "K17", violation, testutil.BoundAtMost("the stalled viewers", stalledCount, 10))
+	})
+}
+
 func TestProbeOfMixedPlayersBehindASmallProxyStallsNobody(t *testing.T) {
 	for seed := range uint64(12) {
 		e := newSimulatedEdge(seed, measuredLimits)
@@ -69,7 +105,9 @@ func TestProbeOfMixedPlayersBehindASmallProxyStallsNobody(t *testing.T) {
 			e.addViewers(group)
 		}
 		if e.runFor(2 * time.Minute); countViewers(e.viewers, hasStalled) > 0 || seed == 11 {
-			expectOnlyStalls(t, e, "K17")
+			if expectOnlyStalls(t, e, "K17"); countViewers(e.viewers, hasStalled) > 10 {
+				t.Errorf("seed %d: expected at most 10 stalled viewers, got %d", seed, countViewers(e.viewers, hasStalled))
+			}
 			return
 		}
 	}
@@ -97,8 +135,8 @@ func TestProxyWithRoomAdmitsEveryViewerWhoRetries(t *testing.T) {
 		"Loopback":    {viewerGroup{count: 1300, lines: loopbackLines}, 3 * time.Second}, // The edge has run for 1 s.
 		"SlowLines":   {viewerGroup{count: 1000, joinRate: 50, lines: slowLines}, 45 * time.Second},
 		"MobileLines": {viewerGroup{count: 1000, joinRate: 50, lines: mobileLines}, 180 * time.Second},
-		"Polling":     {viewerGroup{count: 1000, arePolling: true}, 90 * time.Second},
-		"Concurrent":  {viewerGroup{count: 1000, reloadConcurrently: true}, 90 * time.Second},
+		"Polling":     {viewerGroup{count: 1000, arePolling: true}, 45 * time.Second},
+		"Concurrent":  {viewerGroup{count: 1000, reloadConcurrently: true}, 60 * time.Second},
 	} {
 		runSeeds(t, name, 2, func(t *testing.T, e *simulatedEdge) {
 			e.linkRate, e.hasProxy = 25e9/8, true

@@ -25,6 +25,9 @@ const (
 // simulatedEdge is a fluid model of a transport, a CPU and a link around the real Table and Controller.
 // Responses start in order of their deadlines, as the CPU and the send rate allow, and then share the link equally.
 type simulatedEdge struct {
+	// linkWeightDeviation is the standard deviation of the logarithm of a transfer's share of a full link. With 0 the shares are equal.
+	linkWeightDeviation float64
+
 	controller *admission.Controller
 	table      *Table
 	random     *rand.Rand
@@ -190,11 +193,18 @@ func (e *simulatedEdge) startResponses() {
 
 // transferBytes divides the link by max-min fairness.
 func (e *simulatedEdge) transferBytes() {
-	slices.SortFunc(e.transferring, func(a, b *simulatedViewer) int { return cmp.Compare(a.computePathRate(), b.computePathRate()) })
+	slices.SortFunc(e.transferring, func(a, b *simulatedViewer) int {
+		return cmp.Compare(a.computePathRate()/a.linkWeight, b.computePathRate()/b.linkWeight)
+	})
 	offeredBytes := e.linkRate * (simulationStep.Seconds() + e.maxQueueSeconds - e.queueSeconds)
-	availableBytes := offeredBytes
-	for index, viewer := range e.transferring {
-		byteCount := math.Ceil(min(viewer.computePathRate()*simulationStep.Seconds(), availableBytes/float64(len(e.transferring)-index), viewer.remainingBytes))
+	availableBytes, totalWeight := offeredBytes, 0.0
+	for _, viewer := range e.transferring {
+		totalWeight += viewer.linkWeight
+	}
+	for _, viewer := range e.transferring {
+		shareBytes := availableBytes * viewer.linkWeight / max(totalWeight, viewer.linkWeight)
+		totalWeight -= viewer.linkWeight
+		byteCount := math.Ceil(min(viewer.computePathRate()*simulationStep.Seconds(), shareBytes, viewer.remainingBytes))
 		availableBytes, viewer.remainingBytes, viewer.windowBytes = availableBytes-byteCount, viewer.remainingBytes-byteCount, viewer.windowBytes+math.Ln2*byteCount
 		if viewer.remainingBytes <= 0 {
 			viewer.finishTransfer()

@@ -45,7 +45,7 @@ type simulatedViewer struct {
 	segmentBytes                  int
 	remainingBytes                float64
 	windowBytes                   float64
-	lossFactor                    float64
+	lossFactor, linkWeight        float64
 	joinedAt, polledAt, bufferEnd time.Time
 	// abortedAt is when the edge aborted its download, or zero.
 	abortedAt       time.Time
@@ -194,6 +194,9 @@ func (v *simulatedViewer) requestSegment() {
 	if v.schedule = v.session.RequestSegment(media, v.segmentBytes, v.getVisibleRoundTrip(), e.now); v.schedule.RetryDelay == 0 {
 		// Each percent of packet loss costs a transfer a random part of its rate.
 		v.lossFactor = math.Exp(-50 * v.lines.LossProbability * math.Abs(e.random.NormFloat64()))
+		if v.linkWeight = 1; e.linkWeightDeviation > 0 {
+			v.linkWeight = math.Exp(e.linkWeightDeviation * e.random.NormFloat64())
+		}
 		v.nextRequest, v.sentAt, v.remainingBytes = nil, e.now, float64(v.segmentBytes)
 		e.queued = append(e.queued, v)
 	}

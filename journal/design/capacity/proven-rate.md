@@ -1,6 +1,6 @@
 # One rule behind a proxy
 
-> Joins fill 73% of the rate that viewers have provably received, and one set of timed downloads replaces four estimators. 15,000 phones on loopback had no refusal instead of 7,883. Overloads stall about as rarely as before.
+> Joins fill 73% of the rate that viewers have provably received, and one set of timed downloads replaces four estimators. 15,000 phones on loopback had no refusal instead of 7,883. Its median stalled far more viewers than before, until N470 replaced it.
 
 This replaces the evidence of room of [K17](../../bugs/capacity/k17-surge-behind-proxy.md) and the proxy's part of [hidden-bottlenecks](hidden-bottlenecks.md).
 
@@ -10,7 +10,7 @@ A reload within 10 ms of a download was ignored, which on loopback is every one.
 **Decision.** A receipt is a player's next request. Two measurements of the same rate follow from them, and the greater counts.
 
 - The bytes that were sent and received within one period, of at least 250 ms. That is a true lower bound, and lets a surge on a fast path grow within milliseconds.
-- The demand, divided by the length of the burst. A full path gives all downloads the same rate, so each timed download implies that length. Only lines that are fast enough to be slowed are asked, and their median counts.
+- The demand, divided by the length of the burst. A full path gives all downloads the same rate, so each timed download implies that length. Only lines that are fast enough to be slowed are asked, and their median counted, until [N470](../../bugs/capacity/n470-proxy-overstated-by-the-median.md).
 
 If that length exceeds 60% of a segment, the rate is a limit. If viewers who kept up need two long downloads in a row, the edge is late. A starting player counts at the highest rendition until its buffer is full.
 

@@ -6,6 +6,11 @@ import (
 	"time"
 )
 
+// slowDown makes the named edges slow, and lets the time pass in which the others would report the same.
+func (n *testNetwork) slowDown(names ...string) {
+	n.repeatLoad(3*ExchangeInterval, newSlowLoad(-1, 0), names...)
+}
+
 // moveExcess offers sessionCount sessions of edge 0 at once, and returns their number by target.
 func (n *testNetwork) moveExcess(sessionCount int, backup string) map[string]int {
 	counts := map[string]int{}
@@ -31,7 +36,7 @@ func TestExcessMovesWithinEachTargetsArrivalRateAndRoom(t *testing.T) {
 		"AnotherIsSlow": {newSlowLoad(20, 30), map[string]int{"1": 30}}, // It takes the other half.
 	} {
 		n := newTestNetwork(describeLoad(120, 500), "a", "a", "a")
-		n.setLoad(newSlowLoad(-1, 0), "0")
+		n.slowDown("0")
 		n.setLoad(test.second, "2")
 		if actual := n.moveExcess(1000, "2"); !maps.Equal(actual, test.expected) {
 			t.Errorf("%s: expected the moves %v, got %v", name, test.expected, actual)
@@ -57,7 +62,7 @@ func TestSessionsStayWhenAllEdgesAreSlowUnlessTheyMustMove(t *testing.T) {
 
 func TestSlowMachinesOfASmallNetworkMoveSessionsAtOnce(t *testing.T) {
 	n := newTestNetwork(newHealthyLoad(50, 60), "a", "a", "a", "a", "b", "b", "b", "b")
-	n.setLoad(newSlowLoad(-1, 0), "0", "1", "2")
+	n.slowDown("0", "1", "2")
 	if counts := n.moveExcess(100, "1"); len(counts) != 5 {
 		t.Errorf("expected moves to each of the five edges that are on time, got %v", counts)
 	}
@@ -147,13 +152,41 @@ func TestSmallEdgeIsTheBackupOfFewerSessions(t *testing.T) {
 func TestCommonSlowdownEndsSecondMovesAndThenAll(t *testing.T) {
 	for slowCount, expected := range [][2]bool{{true, true}, {true, true}, {true, false}, {false, false}} {
 		n := newTestNetwork(newHealthyLoad(50, 60), "a", "a", "a", "a", "a", "a")
-		n.setLoad(newSlowLoad(-1, 0), []string{"0", "1", "2", "3"}[:slowCount+1]...)
+		n.slowDown([]string{"0", "1", "2", "3"}[:slowCount+1]...)
 		moved := newTestSession(2, "5", "4", "a")
 		moved.Via = Via{moved.Primary}
 		_, hasFirstMove := n.routers["0"].MoveExcess(newTestSession(1, "0", "4", "a"), true, n.now)
 		_, hasSecondMove := n.routers["0"].MoveExcess(moved, true, n.now)
 		if actual := [2]bool{hasFirstMove, hasSecondMove}; actual != expected {
 			t.Errorf("%d of 5 other edges slow: expected a first and a second move to be %v, got %v", slowCount, expected, actual)
+		}
+	}
+}
+
+func TestMovesWaitForReportsAndSecondOnesOutlastACommonSlowdown(t *testing.T) {
+	n, healthy, slow := newTestNetwork(newHealthyLoad(50, 60), "a", "a", "a", "a", "a", "a"), newHealthyLoad(50, 60), newSlowLoad(-1, 0)
+	for index, step := range []struct {
+		duration    time.Duration
+		own, others Load
+		// expected has the first move and the second.
+		expected [2]bool
+	}{
+		{time.Second, healthy, healthy, [2]bool{}},
+		{ExchangeInterval, slow, healthy, [2]bool{}}, // The others' reports are older than this edge's slowdown.
+		{2 * ExchangeInterval, slow, healthy, [2]bool{true, true}},
+		{time.Second, slow, slow, [2]bool{}},
+		{20 * time.Second, slow, healthy, [2]bool{true, false}}, // The others have stepped their viewers down.
+		{11 * time.Second, slow, healthy, [2]bool{true, true}},
+	} {
+		for range step.duration / ExchangeInterval {
+			n.repeatLoad(ExchangeInterval, step.own, "0")
+			n.setLoad(step.others, "1", "2", "3", "4", "5")
+		}
+		mayMove := func(primary string) bool {
+			return n.routers["0"].MayMoveExcess(newTestSession(1, primary, "4", "a"), n.now)
+		}
+		if actual := [2]bool{mayMove("0"), mayMove("5")}; actual != step.expected {
+			t.Errorf("step %d: expected a first and a second move to be %v, got %v", index, step.expected, actual)
 		}
 	}
 }

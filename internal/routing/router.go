@@ -62,7 +62,7 @@ func (r *Router) SetNetwork(network *Network, selfName string) {
 	s := r.table.buildSnapshot(network, network.edgesByName[selfName], r.viewerDemand, r.updatedAt)
 	s.sent, s.listBackups = newSentCounts(network), sync.OnceValue(func() [][]*Edge { return rankBackups(network, s.self) })
 	if previous := r.current.Load(); previous != nil {
-		s.isolation = previous.isolation
+		s.isolation, s.onTimeAt, s.commonSlowdownAt = previous.isolation, previous.onTimeAt, previous.commonSlowdownAt
 	}
 	s.rateZones(Load{})
 	r.current.Store(s)
@@ -110,6 +110,12 @@ func (r *Router) Update(table *Table, contact Contact, now time.Time) (hasLostEd
 	}
 	if s.lastHealthy = (healthyState{own, s.others.HealthyCount, now}); !own.IsHealthy {
 		s.lastHealthy, r.unhealthyAt = previous.lastHealthy, now
+	}
+	if s.onTimeAt, s.commonSlowdownAt = previous.onTimeAt, previous.commonSlowdownAt; !own.IsSlow {
+		s.onTimeAt = now
+	}
+	if s.others.SlowCount > 1 && s.exceedsSlowShare(maxSlowShareForLaterMove) {
+		s.commonSlowdownAt = now
 	}
 	if len(s.edgesByID) > 1 && !s.ReceivedAt.After(r.unhealthyAt) {
 		s.loadingUntil = r.unhealthyAt.Add(silenceTimeout)

@@ -222,6 +222,7 @@ func TestLateEdgePrefersJoinRoomOnAnotherMachineToTheReserve(t *testing.T) {
 	n.edges[1].Host = n.edges[0].Host
 	n.applyEdges()
 	n.setLoad(newHealthyLoad(0, 30), "2", "4")
+	n.slowDown("0")
 	for key, expectedName := range []string{"3", "1"} {
 		hop, _ := n.routers["0"].MoveExcess(newTestSession(key, "0", "4", "a"), true, n.now)
 		requireEdge(t, hop.Edge, expectedName)

@@ -7,8 +7,12 @@ import (
 	"github.com/segrelay/segrelay/internal/admission"
 )
 
-// These bound the share of the other edges that may be slow while an edge moves its excess.
-const maxSlowShareForFirstMove, maxSlowShareForLaterMove = 0.5, 0.25
+const (
+	// These bound the share of the other edges that may be slow while an edge moves its excess.
+	maxSlowShareForFirstMove, maxSlowShareForLaterMove = 0.5, 0.25
+	// Edges that have stepped their viewers down are on time again, so the cause of a common slowdown outlasts their reports of it.
+	commonSlowdownMemory = 30 * time.Second
+)
 
 // Session describes the session of a media playlist request.
 type Session struct {
@@ -74,15 +78,28 @@ func (r *Router) Forward(session Session, isPlaying bool, now time.Time) (Hop, b
 // MoveExcess is Forward for a session that an overloaded edge could also keep. It returns false unless an edge that is on time
 // can pay for the arrival, so the move never adds more work than it removes.
 func (r *Router) MoveExcess(session Session, isPlaying bool, now time.Time) (Hop, bool) {
-	// If much of the network is slow, the rest probably shares the cause, and the session would be passed around.
-	s, maxSlowShare := r.current.Load(), maxSlowShareForFirstMove
-	if len(session.Via) > 0 || session.Primary != s.self.ID {
-		maxSlowShare = maxSlowShareForLaterMove
-	}
-	if float64(s.others.SlowCount) > maxSlowShare*float64(s.others.HealthyCount) {
+	if !r.MayMoveExcess(session, now) {
 		return Hop{}, false
 	}
 	return r.forwardSession(session, isPlaying, false, now)
+}
+
+// MayMoveExcess reports whether session is likely to be served better by an edge that is reported on time. If much of the network
+// is slow, the rest probably shares the cause. A session that has moved already needs fewer slow edges, for longer.
+func (r *Router) MayMoveExcess(session Session, now time.Time) bool {
+	s := r.current.Load()
+	// The first update after this edge slowed down has sent its report, and the next has received those of the same time.
+	if now.Sub(s.onTimeAt) <= 2*ExchangeInterval {
+		return false
+	}
+	if hasMoved := len(session.Via) > 0 || session.Primary != s.self.ID; !hasMoved {
+		return !s.exceedsSlowShare(maxSlowShareForFirstMove)
+	}
+	return !s.exceedsSlowShare(maxSlowShareForLaterMove) && now.Sub(s.commonSlowdownAt) > commonSlowdownMemory
+}
+
+func (s *snapshot) exceedsSlowShare(share float64) bool {
+	return float64(s.others.SlowCount) > share*float64(s.others.HealthyCount)
 }
 
 func (r *Router) forwardSession(session Session, isPlaying, isRequired bool, now time.Time) (Hop, bool) {

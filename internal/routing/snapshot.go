@@ -40,6 +40,8 @@ type snapshot struct {
 	loadingUntil time.Time
 	isolation    isolation
 	lastHealthy  healthyState
+	// onTimeAt is the last update at which this edge was not slow, and commonSlowdownAt the last at which too many others were.
+	onTimeAt, commonSlowdownAt time.Time
 }
 
 // healthyState is what a snapshot held while the router's own edge was healthy.

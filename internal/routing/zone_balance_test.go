@@ -49,6 +49,7 @@ func TestSessionReturnsOnlyToSpareRoom(t *testing.T) {
 
 func TestLateEdgeOfASmallZoneSpreadsItsSessionsOverOtherZones(t *testing.T) {
 	n, counts := newTestNetwork(newMeasuredLoad(100), "a", "a", "b", "c", "c", "c", "c"), map[string]int{}
+	n.slowDown("0")
 	for key := range 60 {
 		hop, _ := n.routers["0"].MoveExcess(newTestSession(key, "0", "2", "a"), true, n.now)
 		counts[hop.Edge.Zone]++

@@ -229,7 +229,7 @@ func (e *edge) moveSession(v *viewer, hop routing.Hop) {
 }
 
 func (e *edge) approveAbort(v *viewer) bool {
-	if !v.session.ShouldAbort(v.readyAt, v.schedule.DueAt, e.now) {
+	if !v.session.ShouldAbort(v.readyAt, v.schedule.DueAt, e.now) || !e.router.MayMoveExcess(routing.Session{Primary: v.described.Primary}, e.now) {
 		return false
 	}
 	for _, id := range []routing.EdgeID{v.described.Primary, v.described.Backup} {

@@ -104,6 +104,9 @@ func (h *household) stopViewers() householdResult {
 	result, now := householdResult{Report: report.New()}, time.Now()
 	for _, session := range h.viewers.listSessions() {
 		result.startedCount, result.maxMoveCount = result.startedCount+1, max(result.maxMoveCount, len(session.Moves))
+		if len(session.Moves) > 1 && result.maxMoveCount == len(session.Moves) {
+			h.t.Logf("viewer %d made the moves %+v", session.Index, session.Moves)
+		}
 		result.movedCount, result.steppedDownCount = result.movedCount+min(len(session.Moves), 1), result.steppedDownCount+min(len(session.StepDowns), 1)
 		if slices.ContainsFunc(session.Failures, func(failure report.Failure) bool { return failure.Status == http.StatusServiceUnavailable }) {
 			result.refusedSessionCount++

@@ -15,6 +15,9 @@ func (s *Stage) ApproveAbort(waiting *session.Session, readyAt, dueAt, now time.
 		return false
 	}
 	claims := sessiontoken.ReadClaims(waiting.Token())
+	if !s.Router.MayMoveExcess(routing.Session{Primary: claims.Home}, now) {
+		return false
+	}
 	// The player of a forwarded session may turn to either of its edges.
 	for _, id := range [...]routing.EdgeID{claims.Home, claims.Backup} {
 		if id != s.Router.GetSelf().ID && !s.Router.CanTakeOver(id) {

@@ -80,7 +80,7 @@ A full network stops growing, so every entry edge took itself for the only sende
 When all CPUs lost 60%, some viewers moved twice.
 With the 5 s, 41 and 44 of 504 moved when the links slowed down.
 
-**The case of all CPUs is a regression, and still fails** in `TestViewersAreNotPassedAroundWhenAllEdgesSlowDown`, which allows a tenth of the viewers to move once. Nine of its edges share one core, so each is on time while another is late.
+**The case of all CPUs was a regression, and failed** in `TestViewersAreNotPassedAroundWhenAllEdgesSlowDown`, which allows a tenth of the viewers to move once. Nine of its edges share one core, so each is on time while another is late.
 Each row is one run, and adds its rule to those above. Admission changed between them.
 
 | Rule | Moved | Most moves of a viewer | Stalls |
@@ -91,7 +91,7 @@ Each row is one run, and adds its rule to those above. Admission changed between
 | No second move while over a quarter of the other edges are slow | 11% | 2 | 134 |
 | No move while over half are | 5% | 2 | 81 |
 
-The remaining second moves were not traced. The old wait for reports and the 30 s of slowness are the next things to try.
+[N471](../../bugs/capacity/n471-moves-before-the-reports.md) has since restored the wait for reports.
 
 ## Two slow edges, on real processes
 

@@ -30,7 +30,7 @@ With real processes, 300 viewers of `segrelay load` joined at once through a pro
 | The median | 127 (255) | 131 (328) |
 | Now | 68 (0), 65 (0), 62 (0) | 60 (0), 56 (0), 63 (0) |
 
-**Cost.** These runs admitted about 58 to 71% of the link's viewers, and the aim is 73%. On a proxy with room, 300 simulated players of mixed kinds on harsh lines are all admitted after 36 and 51 s instead of 24. `cf66230` needed 46 and 47 s.
+**Cost.** These runs admitted about 58 to 71% of the link's viewers, and the aim is 73%. The four cases of `TestSurgeBehindAProxyWithoutALimitStallsNobody` use 66 to 74% instead of 76 to 88%, without a stall. On a proxy with room, 300 simulated players of mixed kinds on harsh lines are all admitted after 36 and 51 s instead of 24. `cf66230` needed 46 and 47 s.
 A full link that is shared very unequally still stalls up to 6 of 75 simulated viewers, which remains in [K17](k17-surge-behind-proxy.md).
 
 **Tests.** `TestSurgeOfMixedPlayersBehindAProxyStallsNobody` and `TestSurgeBehindAProxyWhoseLinkIsSharedUnequallyStaysWithinItsCapacity` in `internal/session`. Without the fix, five of the second test's six seeds exceed the capacity by 24 to 35%.

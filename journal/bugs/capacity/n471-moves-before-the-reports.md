@@ -19,5 +19,7 @@ Each row is one run of the CPU's case of `TestViewersAreNotPassedAroundWhenAllEd
 step-downs if it has a reserve, although it may move nobody.
 
 **Cost.** A single slow edge begins its moves up to 0.5 s after its first sign of slowness. In the fleet simulation no such case gained a stall, and the p99 delay rose by up to 90 ms.
+With real processes, `TestViewersLeaveASlowEdgeDuringASurge` had no stall at a steady loss of 50 or 75% of the CPU, in one run each. **The second failed,** with a p99.9 delay of 2.02 times the healthy one
+against a limit of 2. It had also failed once without the wait, with 3 times.
 
 **Test.** `TestMovesWaitForReportsAndSecondOnesOutlastACommonSlowdown` in `internal/routing`.

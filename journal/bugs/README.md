@@ -171,6 +171,14 @@
 - [N397: a takeover just after an outage omits what a persistent connection delivered during its catch-up](ingest/n397-catch-up-is-dated-early.md)
 - [N398: a takeover replays an outage if the encoder waits for each response on a new connection](ingest/n398-blocking-encoder-replays-outage.md)
 - [N399: an overlapping restart can still give all segments the old process's section](ingest/n399-overlapping-restart-still-keeps-old-section.md)
+- [N430: a pull ended or discarded a second broadcast with higher numbers](ingest/n430-pull-ends-second-broadcast.md)
+- [N431: a pull gave a segment the key of a later one](ingest/n431-pull-gives-later-key.md)
+- [N432: a run in an overlap got the other's section despite its timestamps](ingest/n432-run-inherits-other-section.md)
+- [N433: a publisher's restart near the start of an overlap gave a run the other's section](ingest/n433-publisher-restart-at-overlap-start.md)
+- [N434: a restarted publisher can merge two runs, or repeat parts (open)](ingest/n434-restarted-publisher-merges-runs.md)
+- [N435: a publisher's restart in an overlap refuses both runs (open)](ingest/n435-restart-in-overlap-is-refused.md)
+- [N436: two encoders that write one pulled directory get the wrong section (open)](ingest/n436-two-encoders-write-pulled-origin.md)
+- [N438: the survivor of two runs at equal numbers was never published again](ingest/n438-survivor-in-superseded-history.md)
 - [N490: a takeover loses the start tag of a break that has overrun its plan](ingest/n490-overrun-break-loses-its-start.md)
 - [N491: a date range that follows the last segment is lost](ingest/n491-date-range-after-last-segment.md)
 - [N492: a cancelled future date range stays listed](ingest/n492-cancelled-date-range-stays.md)
@@ -257,7 +265,10 @@
 - [N358: after a broadcast that ran faster than real time, the next one's dates were ahead of the clock](storage/n358-fast-rehearsal-shifts-next-broadcast.md)
 - [N359: `stream takeover` reported success on a publisher that reached no origin](storage/n359-takeover-succeeds-without-an-origin.md)
 - [N362: a failed `stream takeover` applied when the link healed](storage/n362-failed-takeover-applies-later.md)
+- [N437: a locked encoder that flushes a long lookahead causes a discontinuity (open)](storage/n437-flushed-lookahead-breaks-lock.md)
 - [N493: a relay that did not hold the stream ignored its fence](storage/n493-no-fence-on-a-relay-without-the-stream.md)
+- [N494: the second origin's fence admitted a segment that the accepted grant lacked](storage/n494-second-origin-raises-the-fence.md)
+- [N495: shields fall behind when the origin of a slow site grants first](storage/n495-slow-sites-origin-grants-first.md)
 - [W8: numbers could fall when only a disk knew the stream](storage/row-w8-numbers-fall.md)
 - [W9: an MSN could be used twice after a split or the loss of every holder](storage/row-w9-msn-used-twice.md)
 - [W15: a takeover could wait for 30 s](storage/row-w15-takeover-waits.md)
@@ -390,6 +401,7 @@
 - [N400: a JavaScript player without a backup edge ends early in a drain without room](players/n400-script-without-a-backup-ends-at-a-drain.md)
 - [N420: without a fallback name, Shaka Player freezes once both of its edges have left (open)](players/n420-shaka-ignores-pathway-clones.md)
 - [N451: a moved script's blocking reload ended in an older playlist](players/n451-moved-script-gets-an-older-playlist.md)
+- [N510: a held steering response returned the segrelay player to the edge that it had just left](players/n510-steering-response-undoes-failover.md)
 - [W7: a playlist could end earlier at the backup edge or the CDN](players/row-w7-playlist-at-backup-or-cdn.md)
 - [W12: the documented container command ran no watchdog](players/row-w12-docker-run-without-watchdog.md)
 - [W22: a URI that one node has listed can get an error from another](players/row-w22-errors-for-listed-uris.md)
@@ -436,6 +448,9 @@
 - [N270: an edge whose link had collapsed kept its last nine viewers](capacity/n270-slow-edge-keeps-its-last-viewers.md)
 - [N357: the sample caches forwarded every CORS preflight request](capacity/n357-caches-forward-preflights.md)
 - [N421: a full network is not back to normal 10 s after its faults](capacity/n421-slow-recovery-of-a-full-network.md)
+- [N470: the median download overstated a proxy's link](capacity/n470-proxy-overstated-by-the-median.md)
+- [N471: viewers were passed around when all edges slowed down](capacity/n471-moves-before-the-reports.md)
+- [N472: several long tests of admission fail](capacity/n472-long-admission-tests-fail.md)
 - [W3: do viewers stall when one edge loses 75% of its CPU or link?](capacity/row-w03-edge-loses-most-capacity.md)
 - [W5: does a 410 for the playing rendition end playback?](capacity/row-w05-refused-playing-rendition.md)
 - [W13: does one failure in a full network refuse a watching viewer?](capacity/row-w13-one-failure-in-a-full-network.md)

@@ -26,7 +26,7 @@
 
 ## Storage and takeover
 
-- [One append-only log instead of a file per segment](storage/append-only-log.md): Append the segments of all streams to one log, fsync it once per batch, and free space by punching holes. The disk's share of an origin's CPU time fell from 18% to under 3%.
+- [One append-only log instead of a file per segment](storage/append-only-log.md): Append the segments of all streams to one log, fsync it once per batch, and free space by punching holes. The disk's share of an origin's CPU time fell from 18% to 2%.
 - [Publishers that both upload all the time](storage/dual-uploads.md): Rejected: two origins that choose between two uploads give one number two segments, and a choice that they agree on is the lease again. It could save at most 0.05 s on loopback and 0.19 s at 40 ms.
 - [Epochs with two origins and no quorum](storage/epochs.md): The publisher proposes an epoch, without a quorum. Takeover with one origin down. Its lateness rule is **superseded** by lease.
 - [Incremental inventories](storage/incremental-inventories.md): Send only the changed entries. 7.3 to 8.9 ms of CPU per segment instead of 8.6 to 10.8.
@@ -49,7 +49,7 @@
 - [The CPU cost of a hop](tree/hop-cost.md): Fewer wake-ups, and timer slack. 0.008 to 0.009 cores per edge instead of 0.020; with parts, 974 nodes need 89% of one machine.
 - [The delay of a hop](tree/hop-delay.md): BBR, restarted between bursts; store and forward. p99 of about 210 ms over four 40 ms hops; cut-through gains 13 ms and is off.
 - [The cost of an idle node](tree/idle-cost.md): Align periodic work to one timer grid. An idle edge uses 0.96% of a core instead of 1.45%. Its heartbeat interval is **superseded** by hop-cost.
-- [Streams that do not wait for each other](tree/independent-streams.md): Give each stream its own lock and timer on the publisher, and remove the scans of all streams under the origin's lock.
+- [Streams that do not wait for each other](tree/independent-streams.md): Give each stream its own lock and timer, spread the streams over connections, and remove the origin's scans. A publisher on 8 cores carries 600 streams of 1 s segments, but not 1,000.
 - [Streams that share a slow link](tree/link-sharing.md): Frames and unsent bytes of about 10 ms each, instead of priorities. Beside a stream that exceeds a link of 10 Mbit/s, a small one plays with a p99 of 0.2 s, where it was refused.
 - [Long links](tree/long-links.md): Erasure-coded UDP below TLS, on links of 20 ms or more. Over four hops of 160 ms with 1% loss the p99 is 0.4 s, against 2.5 to 4.8 s before and 1.5 s with tuned TCP.
 - [Many streams on one cluster](tree/many-streams.md): Plan one stream at a time. A relay's CPU time halves at 50 streams; many-streams-ingest continues it.
@@ -91,14 +91,14 @@
 - [Thirty days of audience figures](capacity/audience-retention.md): Fold old counters into a sum, and subtract the expired curve. A daily stream shows 30 days of sessions instead of 120.
 - [Counting and revoking viewers without a coordinator](capacity/audience.md): Rising counters; admit first and end the oldest session later. Under 0.5% of an edge's CPU time.
 - [One authorization step](capacity/authorization.md): Parse the route, authorize, then dispatch. Revocation holds on five routes instead of three; a token has one spelling.
-- [One budget, and one decision](capacity/budget-model.md): Price bytes, requests and connections, and shed only what exceeds the present budget. An edge of phones that lost 65% of its CPU moved 24% of them without a stall, where it used to move all.
+- [One budget, and one decision](capacity/budget-model.md): Price bytes, requests and connections, and shed only what exceeds the present budget. An edge of phones that lost 60% of its CPU kept 30 to 49% of them, where it used to keep none.
 - [Serving downstream caches](capacity/cdn.md): URLs without a session, with reserved bandwidth. 1,000 viewers through a cache, without a stall.
 - [A simulation of the whole fleet](capacity/fleet-simulation.md): The real policy runs on virtual time with measured costs. It reproduced the evacuation at `697b319f`, and the collapse only in part. It is optimistic about noisy machines.
 - [Tell a shared bottleneck from the viewers' own lines](capacity/hidden-bottlenecks.md): Find a full link by its constant rate, and a full proxy by the lines that it slows. No refusal on slow lines, against about 800. A surge on a traffic shaper or a proxy still stalls viewers. Its rule for a proxy is **Superseded** by proven-rate.
 - [Stalls behind the edge's own queue](capacity/interface-queue.md): Keep TCP from starving viewers behind the edge's own queue. Stalled viewers on a full link fell from 6 to 13 to at most 2 of 160.
 - [Admit at once, and act on lateness](capacity/lateness.md): Admit at once, fill 73%, and move viewers when a backlog grows. Half the constants, and startup p99 0.4 s instead of 2 to 10 s with slow readers. A surge behind a proxy is no longer held back. Its estimate of the CPU is **Superseded** by budget-model.
 - [The remaining stalls and false refusals of a full edge](capacity/overload-stalls.md): Protect the second segment, repeat undecided joins, and spread restarts after a pause. No false refusal at a cold edge; 1 or 2 viewers still stall after some pauses.
-- [One rule behind a proxy](capacity/proven-rate.md): Joins fill 73% of the rate that viewers have provably received, and one set of timed downloads replaces four estimators. 15,000 phones on loopback had no refusal instead of 7,883. Overloads stall about as rarely as before.
+- [One rule behind a proxy](capacity/proven-rate.md): Joins fill 73% of the rate that viewers have provably received, and one set of timed downloads replaces four estimators. 15,000 phones on loopback had no refusal instead of 7,883. Its median stalled far more viewers than before, until N470 replaced it.
 - [Admission by reservation](capacity/reservations.md): Sessions reserve their peak rate; only capacity is measured. 85 to 90% of a link is used instead of 81 to 261%. Its estimators are **superseded** by lateness.
 - [Restarting a full edge's viewers after a pause](capacity/restart-after-pause.md): Withhold a stalled player's last byte until everybody has a segment; shed a CPU by work. Buffers of 0.4 s instead of 0.1 s after a pause. Viewers still stalled in 10 of 165 runs. **Superseded** by lateness.
 - [Routing by zone, without held slots](capacity/routing-by-zone.md): Loads stay in their zone, one summary leaves it, and no slot is held. No refusal at 200,000 joins a second until 99.9% full (simulated). Its rules for late edges are **superseded** by arrival-rates. Its transport of reports is **superseded** by merged-reports.

@@ -58,6 +58,7 @@
 - [Parent ranking](tree/parent-ranking.md): Stable matching on a rendezvous hash. 15 edges per regional; a failure adds 1 or 2 to a sibling.
 - [Parts through the tree](tree/parts.md): Relay verified parts, then only the rest of the segment. No cost for streams without parts; 1.16 times nginx's efficiency, against a target of 2.
 - [The protocol between nodes](tree/peer-protocol.md): One HTTP/2 connection, exact numbers, one goroutine for all fetches. A failover needs no handshake.
+- [10,000 real edges](tree/ten-thousand-edges.md): Two runs, both invalid by their generators' lag. In the second, the control traffic met its targets at the peak, and an origin used 0.35 cores against a target of 0.3.
 - [Queries down the tree, and probes in a stall](tree/tree-queries.md): Heads and status are asked for on the existing connections, and answers stream up. Only the highest tier in doubt probes. A stall no longer raises the tree's CPU use.
 
 ## Playlists and players
@@ -98,6 +99,7 @@
 - [Stalls behind the edge's own queue](capacity/interface-queue.md): Keep TCP from starving viewers behind the edge's own queue. Stalled viewers on a full link fell from 6 to 13 to at most 2 of 160.
 - [Admit at once, and act on lateness](capacity/lateness.md): Admit at once, fill 73%, and move viewers when a backlog grows. Half the constants, and startup p99 0.4 s instead of 2 to 10 s with slow readers. A surge behind a proxy is no longer held back. Its estimate of the CPU is **Superseded** by budget-model.
 - [The remaining stalls and false refusals of a full edge](capacity/overload-stalls.md): Protect the second segment, repeat undecided joins, and spread restarts after a pause. No false refusal at a cold edge; 1 or 2 viewers still stall after some pauses.
+- [540,000 phones on 60 edges: where the time goes](capacity/phones-on-sixty-edges.md): The capacity model refuses nobody and halves the startup p99, but it does not end the stalls: 13,000 to 21,000 a run, against 16,000 to 24,000 for cf66230. Every run was invalid by its generators' lag.
 - [One rule behind a proxy](capacity/proven-rate.md): Joins fill 73% of the rate that viewers have provably received, and one set of timed downloads replaces four estimators. 15,000 phones on loopback had no refusal instead of 7,883. Its median stalled far more viewers than before, until N470 replaced it.
 - [Admission by reservation](capacity/reservations.md): Sessions reserve their peak rate; only capacity is measured. 85 to 90% of a link is used instead of 81 to 261%. Its estimators are **superseded** by lateness.
 - [Restarting a full edge's viewers after a pause](capacity/restart-after-pause.md): Withhold a stalled player's last byte until everybody has a segment; shed a CPU by work. Buffers of 0.4 s instead of 0.1 s after a pause. Viewers still stalled in 10 of 165 runs. **Superseded** by lateness.
@@ -145,7 +147,7 @@
 - [What the bug fixes cost](testing/cost-of-fixes.md): Measure the bug fixes against ea79850. No difference at one edge; 974 nodes need more than 24 cores.
 - [One hour of churn and faults](testing/endurance.md): Compare quarters' medians, on processes that are never restarted. Flat through an hour with 120 faults; the latest hour passed with polling viewers and every stall asserted.
 - [The household path](testing/household-path.md): Emulate a line per viewer; count whole cores. The first release's edge cost more than nginx there: 1,123 µs against 931.
-- [A scale benchmark that can judge large edges](testing/large-edges-benchmark.md): Separate cores, one source address per viewer, and a lag probe that invalidates a run. The generators use 0.87 times their edges' CPU time.
+- [A scale benchmark that can judge large edges](testing/large-edges-benchmark.md): Separate cores, one source address per viewer, and a lag probe that invalidates a run. The generators cost about as much as their edges, and were late in every run on noisy machines.
 - [The load generator](testing/load-generator.md): An own client that compares with one shared copy. About 126 µs per viewer-second instead of 570.
 - [CI runs each real-time test on its own cores](testing/parallel-ci.md): Each test of real processes is a job with its own cores, network namespace and temporary directory. All jobs hold 13,300 core-seconds, which is 7 minutes on 32 cores by calculation; CI took 25.
 - [Stalls and cost of viewers of parts](testing/part-stalls.md): Simulated viewers of parts start as real players do. No stall in three runs of 1,300 viewers, and at most 222 ms on a hung edge; twice the viewers per core of nginx is missed.

@@ -1,6 +1,6 @@
 # A scale benchmark that can judge large edges
 
-> Separate cores, one source address per viewer, and a lag probe that invalidates a run. The generators use 0.87 times their edges' CPU time.
+> Separate cores, one source address per viewer, and a lag probe that invalidates a run. The generators cost about as much as their edges, and were late in every run on noisy machines.
 
 ## Problem
 
@@ -40,3 +40,14 @@ A client does the same reads, writes and cipher work as its server, so an edge t
 1. Do source addresses, pinning and the lag probe work on separate machines, and does cf66230 still stall once its generators have their own cores? A tenth of the size answers that.
 2. Does the capacity model carry 540,000 phones on 60 edges without a stall, where does it break, and does it recover? One machine holds about a tenth of that audience.
 3. Does the control traffic stay within its targets with 10,000 real edges, also through a crash and a takeover? One machine runs 974 nodes, or emulates the edges. At 2% of the bitrates, 70 machines of 8 cores hold them.
+
+## Answers
+
+1. They work. On six edges in three zones, cf66230 kept refusing 11% of 54,000 phones, and stalled 53,042 times in its faults, so the benchmark had not been the only cause.
+   The generators of parts were late, and now have priority over the others.
+2. [It does not yet](../capacity/phones-on-sixty-edges.md).
+3. [Mostly](../tree/ten-thousand-edges.md).
+
+**No run on those machines was valid.** Other tenants take over 60% of single machines in single seconds, from the generators too, and one late second invalidates a run.
+The threshold is also too generous for a lasting lag: a segment takes two requests in turn, so viewers fall behind from a lag of half a segment on.
+On the EPYC machines the generators used 0.96 to 1.13 times their edges' CPU time at the peak.

@@ -269,6 +269,7 @@
 - [N493: a relay that did not hold the stream ignored its fence](storage/n493-no-fence-on-a-relay-without-the-stream.md)
 - [N494: the second origin's fence admitted a segment that the accepted grant lacked](storage/n494-second-origin-raises-the-fence.md)
 - [N495: shields fall behind when the origin of a slow site grants first](storage/n495-slow-sites-origin-grants-first.md)
+- [N511: takeovers misjudge a lock when the Unix time wraps MPEG-TS's clock](storage/n511-lock-near-the-clock-wrap.md)
 - [W8: numbers could fall when only a disk knew the stream](storage/row-w8-numbers-fall.md)
 - [W9: an MSN could be used twice after a split or the loss of every holder](storage/row-w9-msn-used-twice.md)
 - [W15: a takeover could wait for 30 s](storage/row-w15-takeover-waits.md)
